@@ -24,6 +24,7 @@ import io.mergeq.coordinator.landing.Lander;
 import io.mergeq.coordinator.landing.LanderThread;
 import io.mergeq.coordinator.landing.LandingCheck;
 import io.mergeq.coordinator.landing.LandingQueue;
+import io.mergeq.coordinator.landing.MainlineRecorder;
 import io.mergeq.coordinator.landing.ShadowLandingRepository;
 import io.mergeq.coordinator.logs.BuildLogReader;
 import io.mergeq.coordinator.logs.ClusterLogStore;
@@ -179,9 +180,10 @@ public final class CoordinatorNode implements AutoCloseable {
                 mirror, targets, id -> service.getHistory().findChange(id));
         addCloseAction(TargetGraphCheck.start(repository, service, targets, inspector.getJobTargets(), health)::close);
         LandingOptions options = LandingOptions.fromConfig(repository.landing());
-        BranchService branches = BranchService.start(config, service, mirror, targets, options.commits());
-        addCloseAction(branches::close);
         LandingQueue landingQueue = LandingQueue.of(service, store::findSubmission);
+        MainlineRecorder recorder = new MainlineRecorder(landingQueue, mirror, inspector, options);
+        BranchService branches = BranchService.start(config, service, mirror, targets, options.commits(), recorder);
+        addCloseAction(branches::close);
         if (repository.isShadow()) {
             MergeFollower follower = new MergeFollower(config, codeHost.orElseThrow(), service, mirror, targets);
             Lander lander = new Lander(

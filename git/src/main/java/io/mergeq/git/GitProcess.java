@@ -2,10 +2,14 @@ package io.mergeq.git;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -126,8 +130,22 @@ final class GitProcess {
             if (stream.read() >= 0) {
                 throw new OutputLimitException(subcommand, maxBytes);
             }
+            return decodeText(bytes);
+        }
+    }
+
+    /** Like {@code git commit}, this takes each byte that is not valid UTF-8 for ISO 8859-1. */
+    private static String decodeText(byte[] bytes) {
+        if (Utf8.isWellFormed(bytes)) {
             return new String(bytes, UTF_8);
         }
+        ByteBuffer input = ByteBuffer.wrap(bytes);
+        CharBuffer output = CharBuffer.allocate(bytes.length);
+        CharsetDecoder decoder = UTF_8.newDecoder();
+        while (decoder.decode(input, output, true).isError()) {
+            output.put((char) Byte.toUnsignedInt(input.get()));
+        }
+        return output.flip().toString();
     }
 
     private static String awaitText(Future<String> text, long deadlineNs)

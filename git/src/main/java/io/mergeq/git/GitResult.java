@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * The output of a git command that ran to its end.
  *
- * @param output standard output, decoded as UTF-8
+ * @param output standard output, decoded as UTF-8; an invalid byte is decoded as ISO 8859-1
  * @param errorOutput standard error, without credentials
  */
 public record GitResult(String subcommand, int exitStatus, String output, String errorOutput) {

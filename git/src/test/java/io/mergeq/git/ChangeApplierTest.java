@@ -7,6 +7,7 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.testing.MirrorDamage;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -117,6 +118,21 @@ class ChangeApplierTest {
 
         assertThat(formatCommit(commit, "%(trailers:only,unfold)").lines())
                 .contains("Fixes: 1", "Mergeq-Change-Id: c1");
+    }
+
+    @Test
+    void convertsMessageThatIsNotUtf8() throws IOException {
+        GitChange change = remote.createBranch("branch", Map.of("file", "content"));
+        Git git = remote.getRemoteGit();
+        String text = git.runCommand("cat-file", "commit", change.commit()).output();
+        Path file = Files.writeString(
+                directory.resolve("commit"), text.replace("Change branch", "Café"), StandardCharsets.ISO_8859_1);
+        String commit = git.runCommand("hash-object", "-t", "commit", "-w", file.toString())
+                .getFirstLine();
+        git.runCommand("update-ref", "refs/heads/branch", commit);
+
+        assertThat(formatCommit(applyChange(new GitChange("branch", commit, change.baseCommits())), "%s"))
+                .isEqualTo("Café");
     }
 
     @Test

@@ -10,21 +10,28 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.GitException;
+import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.JobFile;
+import io.mergeq.git.landing.LandingOptions;
+import io.mergeq.git.landing.MainlineInspector;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells the queue about moves of the mainline that no intent made. */
-final class MainlineRecorder {
+/** Tells the queue about moves of the mainline that no intent made. Its commands are compare-and-swaps, so several may run. */
+public final class MainlineRecorder {
     private static final int MAX_COMMANDS_PER_INSPECTION = 20;
     private static final Logger LOGGER = LoggerFactory.getLogger(MainlineRecorder.class);
 
     private final LandingQueue queue;
     private final LandingRepository repository;
     private @Nullable String inspectedCommit;
+
+    public MainlineRecorder(LandingQueue queue, Mirror mirror, MainlineInspector inspector, LandingOptions options) {
+        this(queue, new GitLandingRepository(mirror, inspector, options));
+    }
 
     MainlineRecorder(LandingQueue queue, LandingRepository repository) {
         this.queue = queue;
@@ -34,6 +41,18 @@ final class MainlineRecorder {
     /** Returns whether the queue is at {@code tip}, and its rewrite conflicts have been checked against it. */
     boolean isRecorded(LandingState state, String tip) {
         return tip.equals(state.commit()) && (state.rewriteConflicts().isEmpty() || tip.equals(inspectedCommit));
+    }
+
+    /** Records a direct push without waiting for the lander, unless an intent is open. Any thread may call it. */
+    public synchronized void recordRemoteTip() throws GitException {
+        // The fetch follows the read, so that an older tip is not taken for a rewrite.
+        LandingState state = queue.readState(LandingState::readState);
+        if (state.intent() == null) {
+            String tip = repository.fetchMainline();
+            if (!tip.equals(state.commit())) {
+                recordTip(state, tip);
+            }
+        }
     }
 
     /** Records the move to the fetched {@code tip}. If the queue keeps changing, a later step repeats it. */

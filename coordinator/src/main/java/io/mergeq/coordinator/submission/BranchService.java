@@ -5,6 +5,7 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.landing.MainlineRecorder;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.submission.BranchRequest;
@@ -53,8 +54,9 @@ public final class BranchService implements AutoCloseable {
             QueueService service,
             Mirror mirror,
             TargetAnalyzer targets,
-            CommitOptions commitOptions) {
-        SubmissionQueue queue = new ReplicatedSubmissionQueue(service);
+            CommitOptions commitOptions,
+            MainlineRecorder recorder) {
+        SubmissionQueue queue = new ReplicatedSubmissionQueue(service, recorder);
         this.service = service;
         this.mirror = mirror;
         this.deletesPins = !config.repository().orElseThrow().isShadow();
@@ -74,8 +76,10 @@ public final class BranchService implements AutoCloseable {
             QueueService service,
             Mirror mirror,
             TargetAnalyzer targets,
-            CommitOptions commitOptions) {
-        BranchService branches = new BranchService(config, service, mirror.withLowPriority(), targets, commitOptions);
+            CommitOptions commitOptions,
+            MainlineRecorder recorder) {
+        BranchService branches =
+                new BranchService(config, service, mirror.withLowPriority(), targets, commitOptions, recorder);
         PeriodicTask.scheduleTask(
                 branches.maintenanceExecutor, 0, MAINTENANCE_INTERVAL.toMillis(), branches::runMaintenance);
         return branches;

@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.submission;
 
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.landing.MainlineRecorder;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
@@ -8,6 +9,7 @@ import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.SubmissionLog;
+import io.mergeq.git.GitException;
 import io.mergeq.git.submission.SubmissionQueue;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adapts a {@link QueueService} to the blocking interface of branch submission. */
-record ReplicatedSubmissionQueue(QueueService service) implements SubmissionQueue {
+record ReplicatedSubmissionQueue(QueueService service, MainlineRecorder recorder) implements SubmissionQueue {
     @Override
     public @Nullable FinalChange findFinalChange(ChangeId id) {
         return service.getHistory().findChange(id);
@@ -42,6 +44,11 @@ record ReplicatedSubmissionQueue(QueueService service) implements SubmissionQueu
     public SubmissionLog.Read readSubmissionLog(SubmissionLog.@Nullable Entry knownEntry) {
         return service.readSubmissions(view -> view.readSubmissionLog(knownEntry))
                 .join();
+    }
+
+    @Override
+    public void recordMainline() throws GitException {
+        recorder.recordRemoteTip();
     }
 
     @Override

@@ -8,11 +8,14 @@ import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.SubmissionLog;
+import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.submission.BranchRequest;
 import io.mergeq.git.submission.BranchSubmitter;
 import io.mergeq.git.submission.SubmissionQueue;
 import io.mergeq.git.submission.SubmissionResult;
+import io.mergeq.git.targets.TargetAnalyzer;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
@@ -24,18 +27,16 @@ import java.util.Optional;
 final class BranchFixture implements SubmissionQueue {
     private final LandingFixture queue;
     private final BranchSubmitter submitter;
+    private final Mirror mirror;
+    private final MainlineInspector inspector;
 
     BranchFixture(LandingFixture queue) throws IOException {
         this.queue = queue;
-        Mirror mirror = queue.openMirror();
+        mirror = queue.openMirror();
+        TargetAnalyzer analyzer = queue.createAnalyzer(mirror);
+        inspector = new MainlineInspector(mirror, analyzer, this::findFinalChange);
         submitter = new BranchSubmitter(
-                mirror,
-                queue.createAnalyzer(mirror),
-                this,
-                queue.options.commits(),
-                1_000,
-                Duration.ZERO,
-                Clock.systemUTC());
+                mirror, analyzer, this, queue.options.commits(), 1_000, Duration.ZERO, Clock.systemUTC());
     }
 
     /** Submits {@code branch} with its name as the id. */
@@ -84,6 +85,11 @@ final class BranchFixture implements SubmissionQueue {
     @Override
     public SubmissionLog.Read readSubmissionLog(SubmissionLog.Entry knownEntry) {
         return queue.machine.readSubmissionLog(knownEntry);
+    }
+
+    @Override
+    public void recordMainline() throws GitException {
+        new MainlineRecorder(queue, mirror, inspector, queue.options).recordRemoteTip();
     }
 
     @Override

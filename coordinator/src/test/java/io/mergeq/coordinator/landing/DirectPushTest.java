@@ -54,6 +54,18 @@ class DirectPushTest {
     }
 
     @Test
+    void buildsBranchOnDirectPushThatLanderHasNotSeen() throws IOException {
+        BranchFixture branches = new BranchFixture(queue);
+        queue.remote.pushToMainline(Map.of("z/version", "1.1"));
+
+        branches.submitNewBranch("next", "main", Map.of("z/version", "1.2"));
+        queue.runBuilds("next");
+        queue.runLander();
+
+        queue.assertLanded("next");
+    }
+
+    @Test
     void cancelsOnlyAffectedRunningBuilds() throws IOException {
         queue.fundBuild("affected");
         queue.fundBuild("other");

@@ -96,6 +96,23 @@ class RestoredQueueTest {
         assertThat(history.landBranch("child")).isEqualTo(Map.of("x/debug", "", "y/child", "1"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedSubmissionDoesNotUndoLaterRevert(boolean oldRelease) throws IOException {
+        LandingFixture.Backup backup = queue.createBackup();
+        history.branches.submitNewBranch("enable", "main", FEATURE);
+        landChange("enable", oldRelease);
+        history.landNewBranch("disable", "main", Map.of("x/feature", ""));
+        backup.restoreQueue();
+        remote.getRemoteGit().runCommand("branch", "again", "enable");
+
+        history.branches.submitBranch("again");
+
+        queue.assertFailed("again", FailureReason.EMPTY_DIFF, "as change enable, of which the queue has no record");
+        assertThatThrownBy(() -> history.branches.submitNewBranch("child", "enable", CHILD))
+                .hasMessageContaining("contains the reverted commit");
+    }
+
     @Test
     void refusesBranchThatMayBePartOfForgottenLandingOfOldRelease() throws IOException {
         LandingFixture.Backup backup = queue.createBackup();

@@ -7,8 +7,12 @@ import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.http.InMemoryQueueService;
+import io.mergeq.coordinator.landing.LandingQueue;
+import io.mergeq.coordinator.landing.MainlineRecorder;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.landing.LandingOptions;
+import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.submission.CommitPins;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.testing.TestRemote;
@@ -31,9 +35,15 @@ class BranchServiceTest {
                 .createCoordinatorConfig(0, directory);
         Mirror mirror = Mirror.open(directory.resolve("mirror"), remote.getUrl());
         InMemoryQueueService queue = new InMemoryQueueService();
+        TargetAnalyzer analyzer = TargetAnalyzer.create(mirror, repository);
+        MainlineRecorder recorder = new MainlineRecorder(
+                LandingQueue.of(queue, id -> null),
+                mirror,
+                new MainlineInspector(mirror, analyzer, id -> null),
+                LandingOptions.DEFAULT);
 
-        try (BranchService branches = new BranchService(
-                config, queue, mirror, TargetAnalyzer.create(mirror, repository), CommitOptions.DEFAULT)) {
+        try (BranchService branches =
+                new BranchService(config, queue, mirror, analyzer, CommitOptions.DEFAULT, recorder)) {
             queue.role = ReplicationStatus.Role.FOLLOWER;
             branches.runMaintenance();
             assertThat(mirror.listRemoteRefs(CommitPins.PREFIX)).contains(expiredPin);

@@ -49,8 +49,9 @@ final class BranchAnalyzer {
                     request, branch, stack, change, FailureReason.MERGE_CONFLICT, prefix + failure.message());
         }
         if (result.emptyChanges().contains(request.id())) {
-            String message =
-                    stack.ownCommits().isEmpty() ? describeEmptyBranch(stack, change) : ApplyResult.EMPTY_DIFF_MESSAGE;
+            String message = stack.ownCommits().isEmpty()
+                    ? describeEmptyBranch(stack, change, landed)
+                    : ApplyResult.EMPTY_DIFF_MESSAGE;
             return AnalyzedBranch.forFailure(request, branch, stack, change, FailureReason.EMPTY_DIFF, message);
         }
         GitTask<String> pin =
@@ -86,10 +87,12 @@ final class BranchAnalyzer {
         return applier.applyFetchedChanges(branch.mainlineCommit(), changes, ChangeApplier.TRIAL_TIME_S);
     }
 
-    private static String describeEmptyBranch(BranchStack stack, GitChange change) {
+    private static String describeEmptyBranch(BranchStack stack, GitChange change, LandedChanges landed) {
         AcceptedBranch owner = stack.tipOwner();
         if (owner == null) {
-            return "empty diff: every commit of the branch is already on the mainline";
+            return landed.describeForgottenLanding()
+                    .map(text -> "empty diff: the branch has already " + text)
+                    .orElse("empty diff: every commit of the branch is already on the mainline");
         }
         String ownerText =
                 "change " + owner.getId() + " (branch " + owner.change().branch() + ")";

@@ -67,7 +67,7 @@ public final class BranchSubmitter {
         this.reader = new BranchReader(mirror.getGit());
         this.analyzer = new BranchAnalyzer(
                 new ChangeApplier(mirror), targets, new CommitPins(mirror, queue), mirror.getCloneRefs());
-        this.mainlineIds = new MainlineChangeIds(mirror.getGit(), MainlineChangeIds.DEFAULT_COMMIT_COUNT);
+        this.mainlineIds = new MainlineChangeIds(mirror.getGit(), MainlineChangeIds.DEFAULT_PAGE_SIZE);
         this.atomicPushes = new AtomicPushCheck(mirror);
         this.commitOptions = commitOptions;
         this.maxTargetCount = maxTargetCount;
@@ -186,6 +186,7 @@ public final class BranchSubmitter {
             reader.requireNoReservedTrailer(branch);
         }
         LandedChanges landed = new LandedChanges(mirror, queue, branch, queueMainline);
+        recordDirectPush(branch.mainlineCommit(), queueMainline, landed);
         BranchStack stack = BranchStack.computeStack(
                 branch,
                 request.findBaseChangeId(),
@@ -220,6 +221,19 @@ public final class BranchSubmitter {
                     "has a base that earlier releases compute wrongly; rebase it, or submit it once every coordinator is upgraded");
         }
         return committer.commitChange(analyzed, landed, expiresAtMs);
+    }
+
+    /** Builds start from the queue's mainline, and would fail a branch that needs a direct push which the lander has not seen. */
+    private void recordDirectPush(String fetchedMainline, String queueMainline, LandedChanges landed)
+            throws IOException {
+        if (!fetchedMainline.equals(queueMainline)
+                && queue.findIntent(fetchedMainline).isEmpty()) {
+            queue.recordMainline();
+            if (landed.isBasedOnUnrecordedCommit()
+                    && queueMainline.equals(updateIndex().mainlineCommit())) {
+                throw new IOException("the queue has not recorded the mainline's commit " + fetchedMainline + " yet");
+            }
+        }
     }
 
     private static String requireMainline(SubmissionLog.Read state) throws IOException {

@@ -10,8 +10,11 @@ import io.mergeq.git.history.BaseCalculator;
 import io.mergeq.git.history.CommitGraph;
 import io.mergeq.git.history.LandedCommits;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -25,6 +28,13 @@ final class LandedChanges {
     private final String fetchedMainline;
     private final LandedCommits landedCommits;
     private final LandedCommits.Branch commits;
+
+    /**
+     * Maps commits of the branch to a landing of which the queue has no record. Users repeat their submissions after a restore,
+     * so such a commit does not land again even if it was reverted.
+     */
+    private final Map<String, CommitGraph.Commit> forgottenLandings = new HashMap<>();
+
     private List<AcceptedBranch> laterChanges = List.of();
     private String queueMainline;
 
@@ -39,6 +49,23 @@ final class LandedChanges {
         String head = branch.tip().id();
         landedCommits = new LandedCommits(mirror, fetchedMainline, List.of(head), queue::findFinalChange);
         commits = landedCommits.classifyCommits(head, fetchedMainline, List.of());
+        if (!commits.unlanded().isEmpty()) {
+            commits.landings().forEach((landing, listed) -> {
+                if (queue.findFinalChange(Objects.requireNonNull(landing.change())) == null) {
+                    listed.forEach(commit -> forgottenLandings.put(commit.id(), landing));
+                }
+            });
+        }
+    }
+
+    /** Explains why the branch has no own commits, if it has reverted ones. */
+    Optional<String> describeForgottenLanding() {
+        return Optional.ofNullable(forgottenLandings.get(commits.head())).map(LandedChanges::describeLanding);
+    }
+
+    private static String describeLanding(CommitGraph.Commit landing) {
+        return "landed in commit " + landing.id() + " as change " + landing.change()
+                + ", of which the queue has no record; to land reverted content again, cherry-pick it onto the mainline";
     }
 
     /** Returns the changes on the fetched mainline since the branch left it. */
@@ -48,6 +75,15 @@ final class LandedChanges {
                 .collect(Collectors.toSet());
     }
 
+    /** Returns whether the branch contains a mainline commit that the queue lacked before the fetch. */
+    boolean isBasedOnUnrecordedCommit() {
+        CommitGraph graph = landedCommits.getGraph();
+        return !graph.findAncestors(commits.head())
+                .intersect(commits.mainline())
+                .minus(graph.findAncestors(mainlineBeforeFetch))
+                .isEmpty();
+    }
+
     /** Returns the changes that landed after the fetch. */
     List<AcceptedBranch> getLaterChanges() {
         return laterChanges;
@@ -55,7 +91,10 @@ final class LandedChanges {
 
     /** Returns the commits of the branch that have not landed, or were reverted. */
     Set<String> findUnlandedCommits() {
-        Set<String> ids = new HashSet<>(commits.unlanded().listIds());
+        Set<String> ids = new HashSet<>(
+                forgottenLandings.containsKey(commits.head())
+                        ? List.of()
+                        : commits.unlanded().listIds());
         laterChanges.forEach(change -> change.analysis().ownCommits().forEach(ids::remove));
         return ids;
     }
@@ -76,6 +115,13 @@ final class LandedChanges {
                 graph.selectCommits(Lists.transform(stack.ownCommits(), FetchedBranch.Commit::id));
         landedCommits.requireKnownLandings(
                 ownCommits, Set.copyOf(Lists.transform(stack.ancestors(), AcceptedBranch::getId)));
+        for (CommitGraph.Commit commit : ownCommits) {
+            CommitGraph.Commit landing = forgottenLandings.get(commit.id());
+            if (landing != null) {
+                throw new InvalidBranchException(
+                        name, "contains the reverted commit " + commit.id() + ", which " + describeLanding(landing));
+            }
+        }
         return BaseCalculator.createChange(mirror, graph, name, commits, ownCommits);
     }
 

@@ -1,86 +1,83 @@
 package io.mergeq.git.submission;
 
-import com.google.common.collect.Lists;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.hash.BloomFilter;
+import com.google.common.hash.Funnels;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.SquashedMessage;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ids in the trailers of the newest mainline commits. They include the changes that landed after a backup, of which a
- * restored queue has no record. Thread-safe; each call reads only the commits that the previous one did not reach.
+ * The ids in the trailers of the mainline's commits. They include the changes that landed after a backup, of which a restored
+ * queue has no record. Thread-safe; each call reads only the commits that the previous one did not reach.
  */
 final class MainlineChangeIds {
-    static final int DEFAULT_COMMIT_COUNT = 100_000;
+    /** Bounds the messages in memory. */
+    static final int DEFAULT_PAGE_SIZE = 10_000;
 
-    /** Commits are read in this many pages, which bounds the messages in memory. */
-    private static final int PAGE_COUNT = 10;
+    /** The filter takes 3.6 MB. With more ids, more submissions need a search of the history. */
+    private static final int EXPECTED_ID_COUNT = 2_000_000;
+
+    private static final double FALSE_POSITIVE_RATE = 0.001;
+    private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(30);
 
     private final Git git;
-    private final int commitCount;
-
-    /** Oldest first. */
-    private final Set<ChangeId> ids = new LinkedHashSet<>();
-
+    private final int pageSize;
+    private final BloomFilter<CharSequence> ids =
+            BloomFilter.create(Funnels.unencodedCharsFunnel(), EXPECTED_ID_COUNT, FALSE_POSITIVE_RATE);
     private @Nullable String previousTip;
 
-    /** Covers at least the newest {@code commitCount} commits, a multiple of {@link #PAGE_COUNT}. */
-    MainlineChangeIds(Git git, int commitCount) {
-        this.git = git;
-        this.commitCount = commitCount;
+    MainlineChangeIds(Git git, int pageSize) {
+        this.git = git.withTimeout(SEARCH_TIMEOUT);
+        this.pageSize = pageSize;
     }
 
-    synchronized boolean containsId(String tip, ChangeId id) throws GitException {
+    boolean containsId(String tip, ChangeId id) throws GitException {
         advanceTip(tip);
-        return ids.contains(id);
+        if (!ids.mightContain(id.value())) {
+            return false;
+        }
+        Set<ChangeId> matches = new HashSet<>();
+        // The JVM's locale may not encode the id, so the pattern ends before the first other character.
+        readIds(id.value().replaceFirst("\\P{ASCII}.*", ""), List.of(tip), matches::add);
+        return matches.contains(id);
     }
 
     /** Adds the ids up to the fetched mainline commit {@code tip}. */
     synchronized void advanceTip(String tip) throws GitException {
-        if (tip.equals(previousTip)) {
-            return;
-        }
-        ids.addAll(Lists.reverse(readNewIds(tip)));
-        previousTip = tip;
-        while (ids.size() > commitCount) {
-            ids.remove(ids.iterator().next());
+        if (!tip.equals(previousTip)) {
+            // A repair of the mirror may have deleted previousTip.
+            List<String> range =
+                    previousTip == null ? List.of(tip) : List.of(tip, "--ignore-missing", "^" + previousTip);
+            readIds("", range, id -> ids.put(id.value()));
+            previousTip = tip;
         }
     }
 
-    /** Returns the newest first. */
-    private List<ChangeId> readNewIds(String tip) throws GitException {
-        int pageSize = commitCount / PAGE_COUNT;
-        List<ChangeId> newIds = new ArrayList<>();
-        for (int offset = 0; offset < commitCount; offset += pageSize) {
-            // A repair of the mirror may have deleted previousTip.
-            List<String> arguments = new ArrayList<>(List.of(
-                    "log",
-                    "-z",
-                    "--format=%B",
-                    "--skip=" + offset,
-                    "--max-count=" + pageSize,
-                    tip,
-                    "--ignore-missing"));
-            if (previousTip != null) {
-                arguments.add("^" + previousTip);
-            }
-            List<String> messages =
-                    git.runUnchecked("", arguments).requireSuccess().splitFields();
-            for (String message : messages) {
-                ChangeId id = SquashedMessage.findChangeId(message);
-                if (id != null) {
-                    newIds.add(id);
-                }
-            }
-            if (messages.size() < pageSize) {
-                break;
-            }
+    /** Passes at least the ids in {@code range} that start with {@code idPrefix} to {@code consumer}. */
+    private void readIds(String idPrefix, List<String> range, Consumer<ChangeId> consumer) throws GitException {
+        List<String> arguments = new ArrayList<>(
+                List.of("rev-list", "--fixed-strings", "--grep=" + SquashedMessage.CHANGE_ID_PREFIX + idPrefix));
+        arguments.addAll(range);
+        String commits = git.runUnchecked("", arguments).requireSuccess().output();
+        for (List<String> page :
+                Iterables.partition(Splitter.on('\n').omitEmptyStrings().split(commits), pageSize)) {
+            git
+                    .runWithInput(String.join("\n", page) + "\n", "log", "-z", "--format=%B", "--no-walk", "--stdin")
+                    .splitFields()
+                    .stream()
+                    .flatMap(message -> Stream.ofNullable(SquashedMessage.findChangeId(message)))
+                    .forEach(consumer);
         }
-        return newIds;
     }
 }

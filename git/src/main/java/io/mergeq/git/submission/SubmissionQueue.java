@@ -6,6 +6,7 @@ import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.SubmissionLog;
+import io.mergeq.git.GitException;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ public interface SubmissionQueue {
 
     /** Reads linearizably, in constant time if {@code knownEntry} comes from an earlier call. */
     SubmissionLog.Read readSubmissionLog(SubmissionLog.@Nullable Entry knownEntry);
+
+    /** Fetches the mainline and records a direct push, unless an intent is open or the queue keeps changing. */
+    void recordMainline() throws GitException;
 
     Optional<Rejection> executeCommand(Command command);
 }

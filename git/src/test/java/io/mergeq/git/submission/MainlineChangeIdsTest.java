@@ -47,7 +47,7 @@ class MainlineChangeIdsTest {
     }
 
     @Test
-    void keepsTheNewestIdsAcrossPagesAndCalls() throws IOException {
+    void keepsAllIdsAcrossPagesAndCalls() throws IOException {
         Git git = createRepository();
         MainlineChangeIds ids = new MainlineChangeIds(git, 20);
         for (int index = 0; index < 24; index++) {
@@ -55,13 +55,13 @@ class MainlineChangeIdsTest {
         }
 
         String tip = commitChange(git, "c24");
-        assertThat(ids.containsId(tip, new ChangeId("c5"))).isTrue();
-        assertThat(ids.containsId(tip, new ChangeId("c4"))).isFalse();
+        assertThat(ids.containsId(tip, new ChangeId("c0"))).isTrue();
+        assertThat(ids.containsId(tip, new ChangeId("c"))).isFalse();
 
         tip = commitChange(git, "c25");
         assertThat(ids.containsId(tip, new ChangeId("c25"))).isTrue();
         assertThat(ids.containsId(tip, new ChangeId("c6"))).isTrue();
-        assertThat(ids.containsId(tip, new ChangeId("c5"))).isFalse();
+        assertThat(ids.containsId(tip, new ChangeId("c26"))).isFalse();
     }
 
     @Test

@@ -162,6 +162,11 @@ final class TestQueue implements SubmissionQueue {
                 .splitFields();
     }
 
+    @Override
+    public void recordMainline() {
+        assertDoesNotThrow(() -> observeMainline(List.of()));
+    }
+
     private void observeMainline(List<LandingIntent.Member> landed) throws IOException {
         MainlineUpdate update = new MainlineUpdate(
                 readSubmissionLog(null).mainlineCommit(),

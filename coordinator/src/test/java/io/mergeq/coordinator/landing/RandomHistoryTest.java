@@ -1,0 +1,303 @@
+package io.mergeq.coordinator.landing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
+import io.mergeq.coordinator.landing.ModelRepository.Commit;
+import io.mergeq.coordinator.landing.ModelRepository.Edit;
+import io.mergeq.coordinator.landing.ModelRepository.Element;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Verdict;
+import io.mergeq.git.GitResult;
+import io.mergeq.git.submission.InvalidBranchException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs stacks, renames, union merges, merges of the mainline, reverts, force-pushes and restores through submission, builds and
+ * landing, and compares each result with a {@link ContentOracle}.
+ */
+class RandomHistoryTest {
+    private static final int ACTION_COUNT = 70;
+
+    private final LandingFixture queue;
+    private final OwnDiffFixture history;
+    private final ModelRepository repository;
+    private final ContentOracle oracle;
+    private final List<Commit> heads = new ArrayList<>();
+    private final Map<String, Submitted> changes = new LinkedHashMap<>();
+    private RandomGenerator random;
+    private Commit tip;
+    private LandingFixture.Backup backup;
+    private int serial;
+
+    /** A change with its expected {@code ownCommits}, and the {@code mainline} at its submission. */
+    private record Submitted(Commit head, Set<String> ownCommits, Commit mainline) {}
+
+    RandomHistoryTest(@TempDir Path directory) throws IOException {
+        queue = new LandingFixture(directory);
+        history = new OwnDiffFixture(queue);
+        repository = new ModelRepository(queue.remote.getRemoteGit());
+        oracle = new ContentOracle(repository);
+    }
+
+    static IntStream listSeeds() {
+        return IntStream.rangeClosed(1, Integer.getInteger("mergeq.historySeeds", 4));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void landsExactlyTheOwnEdits(int seed) throws IOException {
+        random = new SplittableRandom(seed);
+        if (seed % 4 == 0) {
+            history.enableMergeCommits();
+        }
+        String root = queue.remote.pushToMainline(Map.of(".gitattributes", "log merge=union\n"));
+        Map<Element, String> state = new TreeMap<>();
+        IntStream.range(0, 3).forEach(unused -> addFile(state));
+        moveMainline(repository.writeCommit(List.of(root), state, "Start"));
+
+        // Git itself can duplicate a key, after which the tree has no model.
+        for (int count = 0; count < ACTION_COUNT && !tip.hasDuplicates(); count++) {
+            int choice = random.nextInt(100);
+            if (choice < 32) {
+                addHead(createEdit(random.nextInt(10) < 7 ? chooseHead() : tip));
+            } else if (choice < 60) {
+                resolveFirstChange();
+            } else if (choice < 71) {
+                mergeBranch();
+            } else if (choice < 79) {
+                submitHead(chooseHead());
+            } else if (choice < 86) {
+                pushCommit(createEdit(tip));
+            } else if (choice < 93) {
+                revertStep();
+            } else if (choice < 95) {
+                removeLastStep();
+            } else {
+                backUpOrRestore();
+            }
+        }
+
+        assertThat(queue.remote.listLandedChangeIds()).isNotEmpty().doesNotHaveDuplicates();
+    }
+
+    private void addFile(Map<Element, String> state) {
+        String file = "file" + serial++;
+        state.put(new Element(file, ModelRepository.PATH_INDEX), "path" + serial++);
+        for (int index = 0; index < ModelRepository.FUNCTION_COUNT; index += 2) {
+            state.put(new Element(file, index), "v" + serial++);
+        }
+    }
+
+    private Commit createEdit(Commit parent) throws IOException {
+        Map<Element, String> state = new TreeMap<>(parent.state());
+        for (int count = random.nextInt(3) / 2; count >= 0; count--) {
+            List<Element> pathKeys = state.keySet().stream()
+                    .filter(key -> key.index() == ModelRepository.PATH_INDEX)
+                    .toList();
+            int choice = random.nextInt(13);
+            if (choice == 0 || pathKeys.isEmpty()) {
+                addFile(state);
+                continue;
+            }
+            Element pathKey = pathKeys.get(random.nextInt(pathKeys.size()));
+            switch (choice) {
+                case 1 -> state.put(pathKey, "path" + serial++);
+                case 2 -> state.keySet().removeIf(key -> key.file().equals(pathKey.file()));
+                case 3, 4 -> state.put(new Element(ModelRepository.LOG, serial++), "present");
+                case 5, 6 -> undoEdits(state, repository.getEdits(parent));
+                default ->
+                    state.put(
+                            new Element(pathKey.file(), random.nextInt(ModelRepository.FUNCTION_COUNT)),
+                            "v" + serial++);
+            }
+        }
+        return repository.writeCommit(List.of(parent.id()), state, "Edit");
+    }
+
+    /** Returns whether {@code edits} could be undone. A union merge keeps removed lines, so the log only grows. */
+    private static boolean undoEdits(Map<Element, String> state, Map<Element, Edit> edits) {
+        Map<Element, String> result = new TreeMap<>(state);
+        edits.forEach((key, edit) -> result.compute(key, (unusedKey, unusedValue) -> edit.oldValue()));
+        boolean isValid = !edits.isEmpty()
+                && edits.keySet().stream().noneMatch(key -> key.file().equals(ModelRepository.LOG))
+                && ModelRepository.computeEdits(result, state).equals(edits)
+                && result.keySet().stream()
+                        .allMatch(key -> key.file().equals(ModelRepository.LOG)
+                                || result.containsKey(new Element(key.file(), ModelRepository.PATH_INDEX)));
+        if (isValid) {
+            state.clear();
+            state.putAll(result);
+        }
+        return isValid;
+    }
+
+    private Commit chooseHead() {
+        return heads.isEmpty() ? tip : heads.get(random.nextInt(Math.max(0, heads.size() - 4), heads.size()));
+    }
+
+    private void addHead(Commit head) throws IOException {
+        heads.add(head);
+        if (random.nextInt(100) < 60) {
+            submitHead(head);
+        }
+    }
+
+    /** Merges as an author does, and gives up on a conflict. */
+    private void mergeBranch() throws IOException {
+        Commit head = chooseHead();
+        Commit other = random.nextInt(5) > 0 ? tip : chooseHead();
+        GitResult merge = queue.remote.getRemoteGit().runUnchecked("", List.of("merge-tree", head.id(), other.id()));
+        if (merge.exitStatus() == 0
+                && !head.ancestors().contains(other.id())
+                && !other.ancestors().contains(head.id())) {
+            Map<Element, String> state = repository.readState(merge.getFirstLine());
+            if (state.values().stream().noneMatch(value -> value.contains("+"))) {
+                addHead(repository.writeCommit(List.of(head.id(), other.id()), state, "Merge"));
+            }
+        }
+    }
+
+    private void revertStep() throws IOException {
+        List<ContentOracle.Step> steps = oracle.listSteps(tip.ancestors());
+        if (steps.isEmpty()) {
+            return;
+        }
+        ContentOracle.Step step = steps.get(random.nextInt(Math.max(0, steps.size() - 3), steps.size()));
+        Map<Element, String> state = new TreeMap<>(tip.state());
+        if (undoEdits(state, step.edits())) {
+            String message = random.nextBoolean()
+                    ? "Undo"
+                    : "This reverts commit " + step.commit().id() + ".";
+            Commit revert = repository.writeCommit(List.of(tip.id()), state, message);
+            if (random.nextInt(10) < 3) {
+                submitHead(revert);
+            } else {
+                pushCommit(revert);
+            }
+        }
+    }
+
+    private void pushCommit(Commit commit) throws IOException {
+        oracle.recordStep(commit, Set.of());
+        moveMainline(commit);
+    }
+
+    private void removeLastStep() throws IOException {
+        if (!oracle.listSteps(tip.ancestors()).isEmpty()) {
+            moveMainline(repository.getCommit(tip.parents().get(0)));
+        }
+    }
+
+    private void moveMainline(Commit commit) throws IOException {
+        tip = commit;
+        history.moveMainline(commit.id());
+    }
+
+    private void backUpOrRestore() throws IOException {
+        if (backup == null) {
+            backup = queue.createBackup();
+            return;
+        }
+        backup.restoreQueue();
+        backup = null;
+        history.recordMainline();
+        assertThat(queue.remote.listLandedChangeIds()).allMatch(id -> queue.getChange(id) == null);
+    }
+
+    private void submitHead(Commit head) throws IOException {
+        Set<String> ownCommits = oracle.findUnlandedCommits(head, tip);
+        queue.getView()
+                .getPendingAndHeldChanges()
+                .forEach(change ->
+                        ownCommits.removeAll(changes.get(change.getId().value()).ownCommits()));
+        String id = "change" + serial++;
+        queue.remote.getRemoteGit().runCommand("branch", id, head.id());
+        try {
+            history.branches.submitBranch(id);
+        } catch (InvalidBranchException e) {
+            assertThat(repository.sortCommits(Sets.difference(head.ancestors(), tip.ancestors())))
+                    .as(e.getMessage())
+                    .anyMatch(commit ->
+                            commit.parents().size() > 1 || e.getMessage().matches(".*(revert|stacked on only one).*"));
+            return;
+        }
+        changes.put(id, new Submitted(head, ownCommits, tip));
+        if (queue.getChange(id) == null
+                && queue.history.findChange(new ChangeId(id)).outcome().spec().parent() == null) {
+            checkFailure(id);
+        }
+    }
+
+    private void resolveFirstChange() throws IOException {
+        List<String> ids = queue.getView().getPendingChanges().stream()
+                .map(change -> change.getId().value())
+                .toList();
+        if (ids.isEmpty()) {
+            queue.getMainline()
+                    .getHeldChanges()
+                    .forEach(change -> queue.cancelChange(change.getId().value()));
+            return;
+        }
+        String id = ids.get(0);
+        if (random.nextInt(20) == 0) {
+            queue.cancelChange(id);
+            return;
+        }
+        history.branches.buildAndLand(id);
+        if (queue.getChange(id) != null) {
+            return;
+        }
+        if (!(queue.getVerdict(id) instanceof Verdict.Landed landed)) {
+            checkFailure(id);
+            return;
+        }
+        Submitted change = changes.get(id);
+        Commit landing = repository.readCommit(landed.commit());
+        oracle.checkLanding(landing, change.head(), change.ownCommits());
+        oracle.checkLanding(landing, change.head(), findUnlandedCommits(change));
+        assertThat(Sets.intersection(
+                        Sets.difference(landing.ancestors(), tip.ancestors()),
+                        change.mainline().ancestors()))
+                .as("commits that a force-push removed")
+                .isEmpty();
+        oracle.recordStep(landing, change.ownCommits());
+        tip = landing;
+    }
+
+    private Set<String> findUnlandedCommits(Submitted change) {
+        return Sets.difference(
+                oracle.findUnlandedCommits(change.head(), tip),
+                change.mainline().ancestors());
+    }
+
+    private void checkFailure(String id) {
+        Submitted change = changes.get(id);
+        Verdict.Failed failure = (Verdict.Failed) queue.getVerdict(id);
+        String message = failure.message();
+        if (message.startsWith("merge conflict") && findUnlandedCommits(change).equals(change.ownCommits())) {
+            assertThat(oracle.mayConflict(change.head(), change.ownCommits(), tip))
+                    .as(id + ": " + message)
+                    .isTrue();
+        } else if (message.contains("of another change, which")) {
+            assertThat(findUnlandedCommits(change)).as(id + ": " + message).isNotEqualTo(change.ownCommits());
+        } else if (failure.reason() == FailureReason.EMPTY_DIFF && !message.contains("no record")) {
+            Commit emptyLanding = new Commit(id, List.of(tip.id()), "", tip.state(), Set.of());
+            oracle.checkLanding(emptyLanding, change.head(), findUnlandedCommits(change));
+        }
+    }
+}
