@@ -11,6 +11,7 @@ import io.mergeq.core.queue.ChangeHistory;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ControlState;
 import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.HoldHistory;
 import io.mergeq.core.queue.Submission;
 import java.util.List;
 import java.util.Map;
@@ -52,5 +53,6 @@ public record QueueSnapshot(
             int fundedBuildCount,
             List<BuildRecord> builds,
             @Nullable Long moveBarrier,
-            List<ChangeId> landedReferrers) {}
+            List<ChangeId> landedReferrers,
+            @Nullable HoldHistory holdHistory) {}
 }

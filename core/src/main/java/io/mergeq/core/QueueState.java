@@ -59,6 +59,7 @@ public final class QueueState implements QueueView {
 
     private final Map<ChangeId, Submission> pendingSubmissions = new HashMap<>();
     private long pendingSubmissionBytes;
+    private long pendingTargetCount;
 
     public ControlState controls = ControlState.EMPTY;
     public boolean initialized;
@@ -206,13 +207,20 @@ public final class QueueState implements QueueView {
         pendingSubmissions.put(submission.spec().id(), submission);
         submissionLog.appendEdit(submission.spec().id(), submission);
         pendingSubmissionBytes += HeapSizes.estimateBytes(submission);
+        pendingTargetCount += submission.spec().targets().size();
     }
 
     public Submission removePendingSubmission(ChangeId id) {
         Submission submission = Objects.requireNonNull(pendingSubmissions.remove(id));
         submissionLog.appendEdit(id, null);
         pendingSubmissionBytes -= HeapSizes.estimateBytes(submission);
+        pendingTargetCount -= submission.spec().targets().size();
         return submission;
+    }
+
+    /** Returns the sum of the numbers of targets of the pending and held changes. */
+    public long getPendingTargetCount() {
+        return pendingTargetCount;
     }
 
     public Map<ChangeId, Submission> getPendingSubmissions() {

@@ -152,6 +152,7 @@ public final class QueueStateMachine implements SubmissionView {
 
         @Override
         public void visit(Command.SubmitChange submit) throws CommandRejectedException {
+            submissions.requireBoundedInheritance(submit.submission().spec());
             submissions.submitChange(submit.submission());
         }
 
@@ -219,6 +220,10 @@ public final class QueueStateMachine implements SubmissionView {
             state.raiseRulesVersion(raise.version());
             if (previousVersion < RulesVersion.V3 && state.rulesVersion >= RulesVersion.V3) {
                 LegacyUpgrade.convertState(state);
+            }
+            if (previousVersion < RulesVersion.V4 && state.rulesVersion >= RulesVersion.V4) {
+                // The earlier rules may have left a change waiting for a result that cannot come.
+                state.graph.getChanges().forEach(verdicts::scheduleEvaluation);
             }
         }
 

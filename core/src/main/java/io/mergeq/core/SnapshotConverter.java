@@ -31,7 +31,8 @@ final class SnapshotConverter {
                         change.fundedBuildCount,
                         change.getBuilds().stream().map(Build::getRecord).toList(),
                         change.moveBarrier,
-                        List.copyOf(change.landedReferrers)))
+                        List.copyOf(change.landedReferrers),
+                        change.holdHistory))
                 .toList();
         List<BuildRecord> orphanedBuilds = state.ledger.getChargedBuilds().stream()
                 .filter(build -> build.getHead().resolved && build.getHead().holdReason == null)
@@ -110,6 +111,7 @@ final class SnapshotConverter {
         change.landedReferrers.addAll(stored.landedReferrers());
         change.fundedBuildCount = stored.fundedBuildCount();
         change.holdReason = stored.holdReason();
+        change.holdHistory = stored.holdHistory();
         if (change.holdReason == null) {
             state.addToGraph(change);
         } else {

@@ -161,4 +161,19 @@ class FailureTest {
 
         assertThat(queue.findFailureReason("head")).isEqualTo(FailureReason.BUILD_FAILED);
     }
+
+    @Test
+    void mergeConflictOfADependencyThatLandsIsNoEvidence() {
+        TestQueue queue = new TestQueue();
+        queue.submitChange("dependency", "x");
+        queue.submitChange("head", "x");
+        for (int index = 0; index < VerdictRules.MAX_MATCHING_FAILURES; index++) {
+            queue.failMerge(queue.fundPath("head"), "dependency");
+        }
+
+        queue.landChange("dependency");
+
+        queue.assertCannotFail("head");
+        queue.landChange("head");
+    }
 }

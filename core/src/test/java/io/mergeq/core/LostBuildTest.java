@@ -2,17 +2,24 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
+import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.VerdictRules;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LostBuildTest {
-    private final TestQueue queue = new TestQueue();
+    private TestQueue queue = new TestQueue();
 
     @BeforeEach
     void submitChange() {
@@ -39,22 +46,57 @@ class LostBuildTest {
     }
 
     @Test
-    void lossesOnOneWorkerDoNotFailTheChange() {
-        loseBuildsWhileOthersComplete(2 * VerdictRules.MAX_LOST_BUILDS);
+    void lossesOnOneOfTwoWorkersDoNotFailTheChange() {
+        loseBuildsWhileOthersComplete(VerdictRules.MAX_LOST_BUILDS - 1);
+        BuildSpec build = queue.fundPath("a");
+        queue.openSession("second", 1);
+        queue.finishBuild(build, BuildResult.LOST);
+        queue.passMainlineChecks();
+
         assertThat(queue.findVerdict("a")).isNull();
     }
 
     @Test
-    void lossesWhileNoBuildCompletesDoNotFailTheChange() {
-        queue.openSession("second", 1);
-        for (int index = 0; index < 2 * VerdictRules.MAX_LOST_BUILDS; index++) {
+    void lossesOnTheOnlyWorkerFailTheChange() {
+        loseBuildsWhileOthersComplete(VerdictRules.MAX_LOST_BUILDS);
+
+        assertThat(queue.findFailureReason("a")).isEqualTo(FailureReason.BUILDS_LOST);
+    }
+
+    @Test
+    void concurrentLossesCountOnce() {
+        for (int incident = 0; incident < 2; incident++) {
+            List<BuildSpec> builds = new ArrayList<>(List.of(queue.fundPath("a")));
+            for (int index = 0; index < BuildKind.MAX_HEDGES; index++) {
+                builds.add(queue.fundBuild("a", BuildKind.HEDGE));
+            }
+            builds.forEach(build -> queue.finishBuild(build, BuildResult.LOST));
+            queue.passMainlineChecks();
+        }
+        loseConfirmations(5);
+        assertThat(queue.findVerdict("a")).isNull();
+
+        loseConfirmations(1);
+        assertThat(queue.findFailureReason("a")).isEqualTo(FailureReason.BUILDS_LOST);
+    }
+
+    @Test
+    void lossesBeforeTheCheckHasPassedDoNotFailTheChange() {
+        queue.finishBuild(queue.fundPath("a"), BuildResult.LOST);
+        BuildSpec check = queue.fundCheck("a", "x");
+        for (int index = 1; index < VerdictRules.MAX_LOST_BUILDS; index++) {
             queue.finishBuild(queue.fundPath("a"), BuildResult.LOST);
         }
+        loseConfirmations(VerdictRules.MAX_LOST_BUILDS);
+        queue.finishBuild(check, BuildResult.PASSED);
+
         queue.assertCannotFail("a");
     }
 
     @Test
     void workerWhoseLossDidNotCountGetsAnotherBuild() {
+        queue = TestQueue.createWithRules(RulesVersion.V3);
+        submitChange();
         queue.openSession("second", 1);
         queue.finishBuild(queue.fundPath("a"), BuildResult.LOST);
         queue.finishBuild(queue.fundPath("a"), BuildResult.LOST);
@@ -70,6 +112,15 @@ class LostBuildTest {
             queue.landChange(otherId);
             queue.finishBuild(build, BuildResult.LOST);
             queue.passMainlineChecks();
+        }
+    }
+
+    private void loseConfirmations(int count) {
+        SessionId session = queue.getLedger().getSessions().get(0).id();
+        for (int index = 0; index < count; index++) {
+            List<QueueEvent> events =
+                    queue.applyCommand(new AttributionCommand.FundConfirmation(new ChangeId("a"), session, null));
+            queue.finishBuild(((QueueEvent.BuildFunded) events.get(0)).build(), BuildResult.LOST);
         }
     }
 }

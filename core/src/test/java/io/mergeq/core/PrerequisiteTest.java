@@ -14,6 +14,8 @@ import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.VerdictRules;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PrerequisiteTest {
     private static final Command HOLD = new Command.HoldSuspect(new ChangeId("prerequisite"));
@@ -96,7 +98,7 @@ class PrerequisiteTest {
     }
 
     @Test
-    void fixDoesNotWaitForAChangeThatIsHeldForTheBreakage() {
+    void retriedFixDoesNotWaitForAChangeThatIsHeldForTheBreakage() {
         queue.submitChange("fix", "u", "v");
         queue.applyCommand(HOLD);
         BuildSpec check = queue.fundCheck("head", "v");
@@ -111,7 +113,58 @@ class PrerequisiteTest {
         assertThat(queue.getView().findUndecidedChange(new ChangeId("fix")).getHoldReason())
                 .isEqualTo(HoldReason.PREREQUISITE_HELD);
 
-        List.of("slow", "prerequisite", "fix").forEach(queue::landChange);
+        List.of("slow", "prerequisite").forEach(queue::landChange);
+        queue.applyCommand(new AttributionCommand.RetryHeldChange(new ChangeId("fix")));
+        queue.landChange("fix");
+    }
+
+    @Test
+    void keepsTheOrderOfChangesThatWereAcceptedInOneMillisecond() {
+        for (String id : List.of("provider", "consumer")) {
+            queue.replicas.applyCommand(0, TestQueue.createSubmission(id, null, "w"));
+        }
+        queue.applyCommand(new Command.HoldSuspect(new ChangeId("provider")));
+
+        queue.runFailingBuilds("consumer", 2, "w");
+        queue.failChange("consumer");
+
+        List.of("provider", "consumer").forEach(queue::landChange);
+    }
+
+    @Test
+    void chainOfHoldsEndsOnceItsSuspectHasFailed() {
+        queue.submitChange("last", "v");
+        queue.applyCommand(HOLD);
+        failHead("u");
+        queue.cancelChange("prerequisite");
+
+        queue.runFailingBuilds("last", 2, "v");
+        queue.failChange("last");
+
+        assertThat(queue.findFailureReason("last")).isEqualTo(FailureReason.BUILD_FAILED);
+    }
+
+    @Test
+    void chainOfHoldsContinuesOnceItsSuspectHasLanded() {
+        queue.submitChange("last", "v");
+        queue.applyCommand(HOLD);
+        failHead("u");
+        List.of("slow", "prerequisite").forEach(queue::landChange);
+
+        queue.runFailingBuilds("last", 2, "v");
+        queue.failChange("last");
+
+        List.of("head", "last").forEach(queue::landChange);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mergeConflictDoesNotCountWhileAnEarlierChangeIsMissing(boolean isUrgent) {
+        queue.applyCommand(isUrgent ? new Control.SetChangeUrgent(new ChangeId("head"), true, "admin") : HOLD);
+
+        queue.failMerge(queue.fundPath("head"), "head");
+
+        List.of("slow", "prerequisite", "head").forEach(queue::landChange);
     }
 
     private void failHead(String target) {

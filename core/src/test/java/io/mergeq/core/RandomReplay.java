@@ -195,7 +195,7 @@ final class RandomReplay {
                 .replaceAll(
                         ", (includedDependencies|landedReferrers|conflictCandidates|hintedChanges|jobs|labels)=\\[]",
                         "")
-                .replaceAll(", (submitter|jobUrl|claim|moveBarrier)=null", "")
+                .replaceAll(", (submitter|jobUrl|claim|moveBarrier|holdHistory)=null", "")
                 .replace(", minAnalysisSequences={}", "")
                 .replace(", checkTargets=[]]", "]"));
     }

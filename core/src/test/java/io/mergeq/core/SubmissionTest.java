@@ -9,7 +9,9 @@ import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.InMemoryChangeHistory;
 import io.mergeq.core.queue.Verdict;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,5 +82,22 @@ class SubmissionTest {
         queue.submitChange("a", "x");
         queue.landChange("a");
         queue.assertRejected(cancel, Rejection.Reason.CHANGE_FINAL);
+    }
+
+    @Test
+    void rejectsInheritedTargetsThatNoReplicaCanHoldAlsoInAnOldLog() {
+        QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory(), RulesVersion.V3);
+        String[] targets =
+                IntStream.range(0, 20_000).mapToObj(index -> "t" + index).toArray(String[]::new);
+        machine.applyCommand(0, TestQueue.createSubmission("parent", null, targets));
+
+        for (int index = 0; index < 120; index++) {
+            machine.applyCommand(0, TestQueue.createSubmission("child" + index, "parent", "t0"));
+        }
+
+        assertThat(machine.getView().getPendingChanges()).hasSize(100);
+        assertThat(machine.applyCommand(0, TestQueue.createSubmission("complete", "parent", targets))
+                        .rejection())
+                .isNull();
     }
 }

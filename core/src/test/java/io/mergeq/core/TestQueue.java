@@ -13,6 +13,7 @@ import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.ledger.MergeFailure;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.queue.ChangeId;
@@ -126,6 +127,12 @@ final class TestQueue {
     List<QueueEvent> finishBuild(BuildSpec build, BuildResult result, String... failedTargets) {
         return applyCommand(new Command.FinishBuild(
                 build.id(), build.session(), new BuildReport(result, List.of(failedTargets), "")));
+    }
+
+    void failMerge(BuildSpec build, String conflictingId) {
+        MergeFailure failure = new MergeFailure(new ChangeId(conflictingId), FailureReason.MERGE_CONFLICT);
+        applyCommand(new Command.FinishBuild(
+                build.id(), build.session(), new BuildReport(BuildResult.FAILED, List.of(), "", failure)));
     }
 
     /** Runs {@code count} failing builds of {@code head} with all its dependencies, on a mainline that passes. */

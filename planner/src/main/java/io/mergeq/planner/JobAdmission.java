@@ -1,6 +1,7 @@
 package io.mergeq.planner;
 
 import io.mergeq.core.QueueView;
+import io.mergeq.core.attribution.LostBuilds;
 import io.mergeq.core.ledger.JobLedger;
 import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.queue.PendingChange;
@@ -56,12 +57,14 @@ public record JobAdmission(List<RequiredJob> jobs, List<RequiredJob> startableJo
                 .orElse(List.of());
     }
 
-    public boolean admitsChange(PendingChange change) {
-        return jobs.isEmpty()
-                || JobLedger.admitsBuild(
-                        RequiredJob.selectJobs(jobs, change.getSpec().targets()),
-                        startableJobs::contains,
-                        blockedJobs::contains);
+    /** A change that keeps losing builds waits for its dependencies, one of which may be the cause. */
+    public boolean admitsChange(PendingChange change, QueueView queue) {
+        return !(LostBuilds.hasReachedLimit(change, queue) && change.hasDependencies())
+                && (jobs.isEmpty()
+                        || JobLedger.admitsBuild(
+                                RequiredJob.selectJobs(jobs, change.getSpec().targets()),
+                                startableJobs::contains,
+                                blockedJobs::contains));
     }
 
     public int getMaxBuildCount() {

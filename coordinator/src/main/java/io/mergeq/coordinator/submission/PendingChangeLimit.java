@@ -25,6 +25,7 @@ public final class PendingChangeLimit {
 
     private final QueueService service;
     private final int maxPendingCount;
+    private final int maxTargetsPerChange;
     private final long maxPendingBytes;
     private final LongSupplier nanoClock;
     private final OverloadLimit overloadLimit = new OverloadLimit();
@@ -35,9 +36,10 @@ public final class PendingChangeLimit {
     /** The current limit, the free capacity, and the number of a request's ids that are not pending. */
     private record Capacity(int maxCount, int freeCount, long freeBytes, long absentIdCount) {}
 
-    PendingChangeLimit(QueueService service, int maxPendingCount, long maxPendingBytes, LongSupplier nanoClock) {
+    PendingChangeLimit(QueueService service, Limits limits, long maxPendingBytes, LongSupplier nanoClock) {
         this.service = service;
-        this.maxPendingCount = maxPendingCount;
+        this.maxPendingCount = limits.maxPendingChanges();
+        this.maxTargetsPerChange = limits.maxTargetsPerChange();
         this.maxPendingBytes = maxPendingBytes;
         this.nanoClock = nanoClock;
     }
@@ -45,13 +47,13 @@ public final class PendingChangeLimit {
     public static PendingChangeLimit create(QueueService service, Limits limits) {
         // The other half is for builds, requests in flight, the history buffer and the collector.
         long maxPendingBytes = Runtime.getRuntime().maxMemory() / 2;
-        return new PendingChangeLimit(service, limits.maxPendingChanges(), maxPendingBytes, System::nanoTime);
+        return new PendingChangeLimit(service, limits, maxPendingBytes, System::nanoTime);
     }
 
     /** Throws {@link ErrorCode#QUEUE_FULL} unless the queue has capacity for those of {@code submissions} that are new. */
     public void admitSubmissions(List<Submission> submissions) {
         long byteCount = 0;
-        for (Submission submission : submissions) {
+        for (Submission submission : InheritedTargets.expandSubmissions(service, submissions, maxTargetsPerChange)) {
             byteCount += HeapSizes.estimateBytes(submission)
                     + (long) HeapSizes.INDEXED_TARGET_BYTES
                             * submission.spec().targets().size();

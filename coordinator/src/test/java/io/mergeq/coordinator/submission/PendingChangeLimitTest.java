@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.config.Limits;
 import io.mergeq.coordinator.http.InMemoryQueueService;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
@@ -15,13 +16,14 @@ import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.Submission;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PendingChangeLimitTest {
     private static final long MAX_PENDING_BYTES = 1_000_000;
 
     private final InMemoryQueueService service = new InMemoryQueueService();
-    private PendingChangeLimit limit = new PendingChangeLimit(service, 20_000, MAX_PENDING_BYTES, () -> 0);
+    private PendingChangeLimit limit = new PendingChangeLimit(service, Limits.DEFAULT, MAX_PENDING_BYTES, () -> 0);
     private long nowNanos;
 
     @Test
@@ -45,7 +47,7 @@ class PendingChangeLimitTest {
 
     @Test
     void refusesOnlyNewChangesWhileThePlannerIsBehindALongQueue() {
-        limit = new PendingChangeLimit(service, 20_000, Long.MAX_VALUE, () -> nowNanos);
+        limit = new PendingChangeLimit(service, Limits.DEFAULT, Long.MAX_VALUE, () -> nowNanos);
         service.planningDelayMs = OverloadLimit.MAX_PLANNING_DELAY_MS + 1;
         for (int index = 0; index < OverloadLimit.MIN_COUNT; index++) {
             submitChange("c" + index, 0);
@@ -85,6 +87,31 @@ class PendingChangeLimitTest {
         assertThat(service.readState(QueueView::estimatePendingBytes)).isCompletedWithValue(0L);
 
         submitChange("large", 2_000_000);
+    }
+
+    @Test
+    void refusesAStackWhoseInheritedTargetsExceedALimit() {
+        assertThatThrownBy(() -> limit.admitSubmissions(IntStream.range(0, 20)
+                        .mapToObj(index -> createStacked("c" + index, "c" + (index - 1), 2_000))
+                        .toList()))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST)
+                .hasMessageContaining("change c10 has 22000 targets");
+
+        service.applyCommand(new Command.SubmitChange(createStacked("parent", null, 19_000)));
+        assertThatThrownBy(() -> limit.admitSubmissions(IntStream.range(0, 1_000)
+                        .mapToObj(index -> createStacked("c" + index, "parent", 1))
+                        .toList()))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST)
+                .hasMessageContaining("inherit more than");
+    }
+
+    private static Submission createStacked(String id, String parent, int targetCount) {
+        List<String> targets = IntStream.range(0, targetCount)
+                .mapToObj(index -> id + ":" + index)
+                .toList();
+        ChangeSpec spec = new ChangeSpec(
+                new ChangeId(id), "author", "", targets, 1, parent == null ? null : new ChangeId(parent));
+        return new Submission(spec, new Payload("test", "", List.of()), "author", id);
     }
 
     private void submitChange(String id, int payloadLength) {

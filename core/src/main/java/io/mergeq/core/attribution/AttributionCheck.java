@@ -1,5 +1,6 @@
 package io.mergeq.core.attribution;
 
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.queue.ChangeId;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param targets sorted and distinct, like those of a {@link ChangeSpec}
  * @param trigger a change whose build called for the check. A simulated executor takes its environment from that change's payload
  * @param job the only required job that the check runs, or null if it runs all that a build of {@code targets} would
+ * @param isCiJob whether a CI job runs it. Stored from rules version 4 on, like {@code passedAtMs}
+ * @param passedAtMs when it passed, or 0
  */
 public record AttributionCheck(
         BuildId build,
@@ -22,7 +25,9 @@ public record AttributionCheck(
         long fundedAtMs,
         List<String> targets,
         ChangeId trigger,
-        @Nullable String job) {
+        @Nullable String job,
+        boolean isCiJob,
+        long passedAtMs) {
     /** The question that a check answers. */
     public enum Purpose {
         /** Whether the targets also fail without the changes whose builds failed. */
@@ -48,7 +53,7 @@ public record AttributionCheck(
             long fundedAtMs,
             List<String> targets,
             ChangeId trigger) {
-        this(build, purpose, workerName, fundedAtMs, targets, trigger, null);
+        this(build, purpose, workerName, fundedAtMs, targets, trigger, null, false, 0);
     }
 
     /** Returns whether a pass of this check includes one of {@code otherJob}, where null stands for all jobs. */
@@ -58,7 +63,24 @@ public record AttributionCheck(
 
     /** Narrows this check to the job and worker that decided the result of its finished {@code spec}. */
     AttributionCheck withWorkerOf(BuildSpec spec) {
-        return new AttributionCheck(build, purpose, spec.workerName(), fundedAtMs, targets, trigger, spec.job());
+        return new AttributionCheck(
+                build, purpose, spec.workerName(), fundedAtMs, targets, trigger, spec.job(), isCiJob, passedAtMs);
+    }
+
+    AttributionCheck withPass(long timeMs) {
+        return new AttributionCheck(build, purpose, workerName, fundedAtMs, targets, trigger, job, isCiJob, timeMs);
+    }
+
+    /** Returns whether this check builds one of {@code otherTargets}, or before rules version 4 all of them. */
+    public boolean coversPart(List<String> otherTargets, int rulesVersion) {
+        return rulesVersion >= RulesVersion.V4
+                ? otherTargets.stream().anyMatch(this::coversTarget)
+                : otherTargets.stream().allMatch(this::coversTarget);
+    }
+
+    /** Returns those of {@code otherTargets} that this check does not build. */
+    public List<String> listUncoveredTargets(List<String> otherTargets) {
+        return otherTargets.stream().filter(target -> !coversTarget(target)).toList();
     }
 
     public boolean coversTarget(String target) {
@@ -66,6 +88,7 @@ public record AttributionCheck(
     }
 
     public AttributionCheck withPurpose(Purpose newPurpose) {
-        return new AttributionCheck(build, newPurpose, workerName, fundedAtMs, targets, trigger, job);
+        return new AttributionCheck(
+                build, newPurpose, workerName, fundedAtMs, targets, trigger, job, isCiJob, passedAtMs);
     }
 }

@@ -8,6 +8,7 @@ import static io.mergeq.core.command.Rejection.Reason.UNKNOWN_WORKER;
 
 import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.AttributionCommandVisitor;
 import io.mergeq.core.command.CommandRejectedException;
@@ -69,7 +70,9 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
                         state.timeMs,
                         build.getHead().getSpec().targets(),
                         command.trigger(),
-                        command.job()));
+                        command.job(),
+                        state.rulesVersion >= RulesVersion.V4 && session.id().isJobSession(),
+                        0));
     }
 
     @Override
@@ -162,6 +165,11 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
     @Override
     public void visit(AttributionCommand.HoldForMainline command) throws CommandRejectedException {
         mainlineHealth.holdChange(state.requirePendingChange(command.change()));
+    }
+
+    @Override
+    public void visit(AttributionCommand.RetryHeldChange command) throws CommandRejectedException {
+        verdicts.getHolds().retryChange(state.requirePendingOrHeldChange(command.change()));
     }
 
     @Override

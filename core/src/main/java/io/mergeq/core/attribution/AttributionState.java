@@ -198,9 +198,9 @@ public final class AttributionState implements AttributionView {
                 && hasTimeBetween(timesMs, timeMs, timeMs + getShortIntervalMs());
     }
 
-    /** Returns whether a run of {@code job} has passed that was funded between the two times, which may be in either order. */
-    boolean hasJobPassBetween(String job, long timeMs, long otherTimeMs) {
-        NavigableSet<Long> timesMs = passFundingTimesMsByJob.get(job);
+    /** Returns whether a run of {@code job}, or with null a build, has passed that was funded between the two times, which may be in either order. */
+    boolean hasPassBetween(@Nullable String job, long timeMs, long otherTimeMs) {
+        NavigableSet<Long> timesMs = job == null ? passFundingTimesMs : passFundingTimesMsByJob.get(job);
         return timesMs != null && hasTimeBetween(timesMs, Math.min(timeMs, otherTimeMs), Math.max(timeMs, otherTimeMs));
     }
 

@@ -8,6 +8,7 @@ import io.mergeq.core.ledger.JobStatus;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -101,9 +102,29 @@ public record BuildFailure(Build build, List<String> namedTargets) {
     }
 
     public boolean isCoveredBy(AttributionCheck check) {
+        return precedesCheck(check) && getTargets().stream().allMatch(check::coversTarget);
+    }
+
+    /** Returns whether {@code check} is of the failed job, was funded after this build, and did not end before it. */
+    public boolean precedesCheck(AttributionCheck check) {
         return check.build().isAfter(getId())
                 && Objects.equals(getJob(), check.job())
-                && getTargets().stream().allMatch(check::coversTarget);
+                && (check.passedAtMs() == 0 || check.passedAtMs() >= getFinishedAtMs());
+    }
+
+    public long getFinishedAtMs() {
+        return build.getSpec().fundedAtMs() + build.getRecord().getDurationMs();
+    }
+
+    /** Returns the {@link #getTargets} that none of {@code checks} covers. */
+    public List<String> listUncheckedTargets(Collection<AttributionCheck> checks) {
+        List<String> targets = getTargets();
+        for (AttributionCheck check : checks) {
+            if (!targets.isEmpty() && precedesCheck(check)) {
+                targets = check.listUncoveredTargets(targets);
+            }
+        }
+        return targets;
     }
 
     /** Returns the number of failures of {@code change} that were discarded and are still retained. */

@@ -15,9 +15,8 @@ public record DirectPush(List<String> targets, BuildId firstBuild, long nextSequ
         targets = List.copyOf(targets);
     }
 
-    public boolean isIncludedIn(AttributionCheck check) {
-        return !firstBuild.isAfter(check.build())
-                && check.job() == null
-                && targets.stream().allMatch(check::coversTarget);
+    /** Returns whether a pass of {@code check} verifies some of the targets. Before rules version 4 it must verify all. */
+    public boolean isReducedBy(AttributionCheck check, int rulesVersion) {
+        return !firstBuild.isAfter(check.build()) && check.job() == null && check.coversPart(targets, rulesVersion);
     }
 }

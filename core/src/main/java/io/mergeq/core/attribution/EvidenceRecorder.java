@@ -2,11 +2,13 @@ package io.mergeq.core.attribution;
 
 import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import io.mergeq.core.queue.VerdictManager;
@@ -41,7 +43,7 @@ public final class EvidenceRecorder implements Attributor {
         if (build.getRecord().result() == BuildResult.PASSED) {
             recordPass(build);
             if (check != null) {
-                recordPassedCheck(check);
+                recordPassedCheck(state.rulesVersion >= RulesVersion.V4 ? check.withPass(state.timeMs) : check);
                 attribution.failedChecks.removeIf(failure -> failure.isSupersededBy(check));
             }
         } else if (check != null
@@ -78,7 +80,8 @@ public final class EvidenceRecorder implements Attributor {
         if (pushes.size() >= MAX_DIRECT_PUSHES
                 || (!pushes.isEmpty()
                         && attribution.runningChecks.values().stream()
-                                .noneMatch(pushes.get(pushes.size() - 1)::isIncludedIn))) {
+                                .noneMatch(check ->
+                                        pushes.get(pushes.size() - 1).isReducedBy(check, state.rulesVersion)))) {
             DirectPush previous = pushes.remove(pushes.size() - 1);
             pushedTargets.addAll(previous.targets());
             nextSequence = previous.nextSequence();
@@ -106,6 +109,12 @@ public final class EvidenceRecorder implements Attributor {
         List<String> namedTargets = build.getRecord().failedTargets().stream()
                 .filter(check::coversTarget)
                 .toList();
+        if (state.rulesVersion >= RulesVersion.V4
+                && namedTargets.isEmpty()
+                && build.getRecord().isTimeout()
+                && mayBeTooLarge(check)) {
+            return;
+        }
         FailedCheck failure = new FailedCheck(
                 check.withWorkerOf(build.getSpec()),
                 TargetSet.of(namedTargets).toList(),
@@ -116,6 +125,16 @@ public final class EvidenceRecorder implements Attributor {
                 attribution.failedChecks.removeFirst();
             }
         }
+    }
+
+    /**
+     * A timeout proves nothing about targets that can be checked in parts. A check of all targets cannot be split, so its timeout
+     * counts if a change needs the same build.
+     */
+    private static boolean mayBeTooLarge(AttributionCheck check) {
+        return check.targets().size() > 1
+                || (check.purpose() == AttributionCheck.Purpose.DIRECT_PUSH
+                        && check.coversTarget(ChangeSpec.ALL_TARGETS));
     }
 
     /** Beyond the limit, drops the oldest check that is not the first to cover a deferred failure, whose confirming build may be long. */

@@ -5,15 +5,19 @@ import io.mergeq.core.QueueState;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.core.queue.VerdictRules;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +27,12 @@ import org.jspecify.annotations.Nullable;
  * worker that is known to work. No single period of outage or breakage can cause both failures and spare the check.
  *
  * <p>A busy queue cannot afford the third build, for which all dependents would wait. If builds from just before and just
- * after the failure have passed, the farm was working, and the second failure may precede the check or be a dependent's.
+ * after the failure have passed, the farm was working, and the second failure may be funded before the check or be a dependent's.
  *
  * <p>With required jobs, both failures and the check are of one job, and only the workers of that job count.
+ *
+ * <p>From rules version 4 on, several checks may each build a part of the failed targets. Lost builds need more evidence, because
+ * a short fault can lose many: see {@link LostBuilds}.
  */
 public final class FailureConfirmation {
     /** With this many failures, two of them need not name a common target. */
@@ -34,15 +41,21 @@ public final class FailureConfirmation {
     /** A build with more dependencies is not searched for one that did not land, which takes a read of the history for each. */
     private static final int MAX_SEARCHED_DEPENDENCIES = 256;
 
+    /** The number of builds that must be lost although their check had already passed. */
+    private static final int LOSSES_AFTER_CHECK = 3;
+
     private final QueueState state;
     private final PendingChange change;
     private final List<BuildFailure> failures;
 
+    /** The lost builds if they are the evidence, from rules version 4 on. Otherwise it is empty. */
+    private final List<Build> losses;
+
     /** The failures of the change and of the dependents that included it, once they have been read. */
     private @Nullable List<BuildFailure> failuresWithChange;
 
-    /** A failure, and a later check of its targets. */
-    private record Baseline(BuildFailure failure, AttributionCheck check) {}
+    /** A failure, and the last funded of the later checks that cover its targets together. */
+    private record Baseline(BuildFailure failure, AttributionCheck check, boolean isRunning) {}
 
     /** The workers on which another failure of {@code job} would confirm the verdict. */
     public record ConfirmingWorkers(@Nullable String job, Predicate<String> workerNames) {}
@@ -51,14 +64,31 @@ public final class FailureConfirmation {
     public FailureConfirmation(QueueState state, PendingChange change) {
         this.state = state;
         this.change = change;
-        this.failures = listOwnFailures();
+        List<Build> countedLosses =
+                VerdictRules.hasReachedLossLimit(change, state) ? LostBuilds.listLosses(change, state) : List.of();
+        this.failures = countedLosses.isEmpty()
+                ? listOwnFailures()
+                : countedLosses.stream().map(BuildFailure::of).toList();
+        this.losses = state.rulesVersion >= RulesVersion.V4 ? countedLosses : List.of();
     }
 
     public boolean isConfirmed() {
-        return listBaselines(state.attribution.passedChecks).stream()
+        List<Baseline> baselines = listBaselines(state.attribution.passedChecks);
+        if (!losses.isEmpty()) {
+            return areLossesConfirmed(baselines);
+        }
+        return baselines.stream()
                 .anyMatch(baseline -> isIsolatedFailure(baseline)
-                        || streamRepeatedFailures(baseline)
-                                .anyMatch(failure -> isTrustedWorker(failure.getWorkerName(), baseline)));
+                        || streamRepeatedFailures(baseline).anyMatch(failure -> ranOnTrustedWorker(failure, baseline)));
+    }
+
+    /** Returns whether the checks that cover the deferred failure are of no use, because no active worker can confirm it. */
+    public boolean lacksConfirmingWorker() {
+        List<Baseline> baselines = listBaselines(state.attribution.passedChecks);
+        return change.isFailureDeferred()
+                && !baselines.isEmpty()
+                && findTrustedWorkers(baselines).isEmpty()
+                && !isConfirmed();
     }
 
     /** Returns whether {@link AttributionCommand.ReviewFailure} would fail the change or end its deferral. */
@@ -68,7 +98,7 @@ public final class FailureConfirmation {
         }
         return isConfirmed()
                 || (VerdictRules.findDecidingFailure(change) == null
-                        && !VerdictRules.hasReachedLossLimit(change, state.ledger));
+                        && !VerdictRules.hasReachedLossLimit(change, state));
     }
 
     /** Returns the workers that may run a confirming build, or null if the verdict waits for no such build now. */
@@ -77,25 +107,52 @@ public final class FailureConfirmation {
         if (baselines.isEmpty() || baselines.stream().anyMatch(this::isAwaitingResult) || isConfirmed()) {
             return null;
         }
-        BuildFailure latest = failures.get(failures.size() - 1);
-        if (baselines.stream().noneMatch(baseline -> baseline.failure.hasSameJob(latest))) {
-            return null;
+        String job = getLatestJob();
+        if (!losses.isEmpty() && !isTriedOnEnoughWorkers()) {
+            return new ConfirmingWorkers(job, Predicate.not(LostBuilds.findTriedWorkers(change, job)::contains));
         }
-        return new ConfirmingWorkers(
-                latest.getJob(),
-                workerName -> baselines.stream()
-                        .anyMatch(baseline ->
-                                baseline.failure.hasSameJob(latest) && isTrustedWorker(workerName, baseline)));
+        Set<String> workerNames = findTrustedWorkers(baselines);
+        return workerNames.isEmpty() ? null : new ConfirmingWorkers(job, workerNames::contains);
+    }
+
+    private @Nullable String getLatestJob() {
+        return failures.get(failures.size() - 1).getJob();
+    }
+
+    /** Returns the active workers on which another failure of the latest failed job would count. */
+    private Set<String> findTrustedWorkers(List<Baseline> baselines) {
+        String job = getLatestJob();
+        return state.ledger.getSessions().stream()
+                .filter(session -> state.ledger.acceptsJob(session, job)
+                        && baselines.stream()
+                                .anyMatch(baseline -> Objects.equals(baseline.failure.getJob(), job)
+                                        && isTrustedWorker(session.workerName(), session.id(), baseline)))
+                .map(WorkerSession::workerName)
+                .collect(Collectors.toSet());
+    }
+
+    private boolean areLossesConfirmed(List<Baseline> baselines) {
+        List<Build> lossesAfterCheck = failures.stream()
+                .filter(loss -> baselines.stream()
+                        .anyMatch(baseline -> followsCheck(loss.build(), baseline)
+                                && loss.build().getSpec().fundedAtMs() >= baseline.check.passedAtMs()
+                                && loss.hasSameJob(baseline.failure)
+                                && ranOnTrustedWorker(loss, baseline)))
+                .map(BuildFailure::build)
+                .toList();
+        return LostBuilds.countConsecutiveLosses(lossesAfterCheck) >= LOSSES_AFTER_CHECK
+                && LostBuilds.countConsecutiveLosses(losses) >= VerdictRules.MAX_LOST_BUILDS
+                && isTriedOnEnoughWorkers();
+    }
+
+    private boolean isTriedOnEnoughWorkers() {
+        return LostBuilds.areEnoughWorkers(LostBuilds.findTriedWorkers(change, getLatestJob()), getLatestJob(), state);
     }
 
     /** Returns the failures of {@code change} that no dependency explains. */
     private List<BuildFailure> listOwnFailures() {
         List<BuildFailure> all = BuildFailure.listFailures(change);
-        if (VerdictRules.hasReachedLossLimit(change, state.ledger)) {
-            return all.stream()
-                    .filter(failure -> VerdictRules.isAttributableLoss(failure.build()))
-                    .toList();
-        }
+
         List<BuildFailure> matching = VerdictRules.findMatchingFailures(change).stream()
                 .map(failure -> BuildFailure.of(failure.build()))
                 .toList();
@@ -128,9 +185,38 @@ public final class FailureConfirmation {
     private List<Baseline> listBaselines(Collection<AttributionCheck> checks) {
         return failures.stream()
                 .filter(failure -> !state.attribution.hasMainlineFaultOn(failure.getTargets()))
-                .flatMap(failure ->
-                        checks.stream().filter(failure::isCoveredBy).map(check -> new Baseline(failure, check)))
+                .flatMap(failure -> Stream.concat(
+                        checks.stream()
+                                .filter(failure::isCoveredBy)
+                                .map(check -> new Baseline(failure, check, isRunning(check))),
+                        Stream.ofNullable(findSplitBaseline(failure, checks))))
                 .toList();
+    }
+
+    /** Returns the baseline of the earliest {@code checks} that cover {@code failure} together, although none does alone. */
+    private @Nullable Baseline findSplitBaseline(BuildFailure failure, Collection<AttributionCheck> checks) {
+        List<String> targets = failure.getTargets();
+        if (state.rulesVersion < RulesVersion.V4 || targets.size() == 1) {
+            return null;
+        }
+        List<AttributionCheck> parts = checks.stream()
+                .filter(check -> failure.precedesCheck(check) && !failure.isCoveredBy(check))
+                .sorted(Comparator.comparingLong(check -> check.build().value()))
+                .toList();
+        boolean isRunning = false;
+        for (AttributionCheck part : parts) {
+            List<String> remainingTargets = part.listUncoveredTargets(targets);
+            isRunning |= remainingTargets.size() < targets.size() && isRunning(part);
+            if (remainingTargets.isEmpty()) {
+                return new Baseline(failure, part, isRunning);
+            }
+            targets = remainingTargets;
+        }
+        return null;
+    }
+
+    private boolean isRunning(AttributionCheck check) {
+        return state.attribution.runningChecks.containsKey(check.build());
     }
 
     private boolean isIsolatedFailure(Baseline baseline) {
@@ -141,8 +227,9 @@ public final class FailureConfirmation {
                         .anyMatch(second -> !second.equals(first)
                                 && second.hasSameJob(first)
                                 && !mayShareJobOutage(first, second)
+                                && hasPassBetweenEnds(baseline.check, first, second)
                                 && (!second.getWorkerName().equals(first.getWorkerName()) || isOnlyWorker(first))
-                                && isTrustedWorker(second.getWorkerName(), baseline)
+                                && ranOnTrustedWorker(second, baseline)
                                 && ((first.namedTargets().isEmpty()
                                                 || second.namedTargets().isEmpty())
                                         ? wasFarmWorking(second)
@@ -165,6 +252,13 @@ public final class FailureConfirmation {
         return failuresWithChange;
     }
 
+    /** An outage also fails the builds that already run, so {@code check} or another pass must have run between their ends. */
+    private boolean hasPassBetweenEnds(AttributionCheck check, BuildFailure first, BuildFailure second) {
+        return state.rulesVersion < RulesVersion.V4
+                || check.fundedAtMs() < Math.max(first.getFinishedAtMs(), second.getFinishedAtMs())
+                || state.attribution.hasPassBetween(first.getJob(), first.getFinishedAtMs(), second.getFinishedAtMs());
+    }
+
     private boolean wasFarmWorking(BuildFailure failure) {
         return state.attribution.wasFarmWorkingAt(failure.getJob(), failure.getStartedAtMs());
     }
@@ -172,13 +266,12 @@ public final class FailureConfirmation {
     /** A short outage of one platform fails too few builds to be detected, so only a pass between the failures rules it out. */
     private boolean mayShareJobOutage(BuildFailure first, BuildFailure second) {
         String job = first.getJob();
-        return job != null
-                && !state.attribution.hasJobPassBetween(job, first.getStartedAtMs(), second.getStartedAtMs());
+        return job != null && !state.attribution.hasPassBetween(job, first.getStartedAtMs(), second.getStartedAtMs());
     }
 
     private boolean isAwaitingResult(Baseline baseline) {
         return change.runningBuilds.stream().anyMatch(build -> followsCheck(build, baseline))
-                || (state.attribution.runningChecks.containsKey(baseline.check.build())
+                || (baseline.isRunning
                         && streamRepeatedFailures(baseline).findAny().isPresent());
     }
 
@@ -204,7 +297,12 @@ public final class FailureConfirmation {
                         && state.timeMs - build.getSpec().fundedAtMs() > maxAgeMs);
     }
 
-    private boolean isTrustedWorker(String workerName, Baseline baseline) {
+    private boolean ranOnTrustedWorker(BuildFailure failure, Baseline baseline) {
+        return isTrustedWorker(
+                failure.getWorkerName(), failure.build().getSpec().session(), baseline);
+    }
+
+    private boolean isTrustedWorker(String workerName, SessionId session, Baseline baseline) {
         String checkWorkerName = baseline.check.workerName();
         if (workerName.equals(checkWorkerName)) {
             return true;
@@ -212,9 +310,10 @@ public final class FailureConfirmation {
         if (workerName.equals(baseline.failure.getWorkerName())) {
             return isOnlyWorker(baseline.failure) && hasPassedSince(workerName, baseline);
         }
-        // Workers that run one build each can never show a pass.
+        // A CI job may run only one build and so never show a pass, but the jobs of one platform are alike.
+        boolean isAlike = state.rulesVersion < RulesVersion.V4 || (baseline.check.isCiJob() && session.isJobSession());
         return hasPassedSince(workerName, baseline)
-                || !state.ledger.hasActiveWorker(baseline.failure.getJob(), checkWorkerName::equals);
+                || (isAlike && !state.ledger.hasActiveWorker(baseline.failure.getJob(), checkWorkerName::equals));
     }
 
     private boolean isOnlyWorker(BuildFailure failure) {

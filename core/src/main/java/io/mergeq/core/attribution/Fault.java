@@ -47,4 +47,13 @@ public record Fault(
                 && passedCheck.coversJob(job)
                 && targets.stream().allMatch(passedCheck::coversTarget);
     }
+
+    /** Returns whether a pass of {@code check} ends the fault on some of its targets. Before rules version 4 it must on all. */
+    public boolean isReducedBy(AttributionCheck check, int rulesVersion) {
+        return check.build().isAfter(build) && check.coversJob(job) && check.coversPart(targets, rulesVersion);
+    }
+
+    Fault withTargets(List<String> newTargets) {
+        return new Fault(newTargets, trigger, build, workerName, sinceMs, nextCheckAtMs, job);
+    }
 }

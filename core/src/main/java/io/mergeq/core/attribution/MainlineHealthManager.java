@@ -12,6 +12,7 @@ import io.mergeq.core.queue.HoldManager;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import io.mergeq.core.queue.VerdictRules;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A direct push makes its targets unverified.
  *   <li>A failed check opens a fault, which defers every failure on its targets.
  *   <li>The leader confirms the fault as a breakage, and may then hold the changes on its targets.
- *   <li>A later check that passes on those targets ends each of these states.
+ *   <li>A later check that passes ends each of these states, for the targets that it builds.
  * </ol>
  */
 final class MainlineHealthManager {
@@ -74,23 +75,46 @@ final class MainlineHealthManager {
                 .findFirst()
                 .orElseThrow(() -> new CommandRejectedException(
                         INSUFFICIENT_EVIDENCE, "build " + checkId + " is no recently passed check"));
-        boolean verifiesPush = attribution.directPushes.removeIf(push -> push.isIncludedIn(check));
+        boolean reducesPush =
+                attribution.directPushes.stream().anyMatch(push -> push.isReducedBy(check, state.rulesVersion));
+        attribution.directPushes.replaceAll(push -> push.isReducedBy(check, state.rulesVersion)
+                ? new DirectPush(check.listUncoveredTargets(push.targets()), push.firstBuild(), push.nextSequence())
+                : push);
+        boolean verifiesPush =
+                attribution.directPushes.removeIf(push -> push.targets().isEmpty());
         state.mainline.unverifiedTargets.clear();
         attribution.directPushes.forEach(push -> state.mainline.unverifiedTargets.addAll(push.targets()));
-        boolean endsBreakage = false;
-        if (attribution.mainlineFault != null && attribution.mainlineFault.isClearedBy(check)) {
-            endsBreakage = attribution.breakage != null;
-            attribution.mainlineFault = null;
-            attribution.breakage = null;
-        }
-        if (verifiesPush || endsBreakage) {
+        MainlineBreakage previous = attribution.breakage;
+        reduceFault(check);
+        if (verifiesPush || (previous != null && attribution.breakage == null)) {
             state.events.add(new MainlineEvent.MainlineVerified(checkId));
+        }
+        if (reducesPush || !Objects.equals(previous, attribution.breakage)) {
             // Later direct pushes may keep the mainline unverified, which must not prolong the holds for earlier ones.
             holds.releaseChanges(change -> isRepaired(change)
-                    || (verifiesPush
-                            && (change.holdReason == HoldReason.MAINLINE_REWRITTEN
-                                    || change.holdReason == HoldReason.MAINLINE_UNVERIFIED)));
+                    || (reducesPush
+                            && isHeldForPush(change)
+                            && (verifiesPush
+                                    || !state.mainline.unverifiedTargets.intersects(
+                                            change.getSpec().targets()))));
         }
+    }
+
+    private void reduceFault(AttributionCheck passedCheck) {
+        Fault fault = attribution.mainlineFault;
+        if (fault != null && fault.isReducedBy(passedCheck, state.rulesVersion)) {
+            List<String> targets = passedCheck.listUncoveredTargets(fault.targets());
+            MainlineBreakage breakage = attribution.breakage;
+            attribution.mainlineFault = targets.isEmpty() ? null : fault.withTargets(targets);
+            attribution.breakage = targets.isEmpty() || breakage == null
+                    ? null
+                    : new MainlineBreakage(breakage.commit(), breakage.build(), targets);
+        }
+    }
+
+    private static boolean isHeldForPush(PendingChange change) {
+        return change.holdReason == HoldReason.MAINLINE_REWRITTEN
+                || change.holdReason == HoldReason.MAINLINE_UNVERIFIED;
     }
 
     private boolean isRepaired(PendingChange change) {

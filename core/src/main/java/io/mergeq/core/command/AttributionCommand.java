@@ -125,7 +125,20 @@ public sealed interface AttributionCommand extends Command.FailureCommand {
         }
     }
 
-    /** Clears the fault and the direct pushes that the passed {@code check} includes, and releases the changes held for them. */
+    /** Releases a held change whose stack parent is not held, although its hold reason still applies. */
+    record RetryHeldChange(ChangeId change) implements AttributionCommand {
+        @Override
+        public int getMinRulesVersion() {
+            return RulesVersion.V4;
+        }
+
+        @Override
+        public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Clears the targets of the fault and of the direct pushes that the passed {@code check} includes, and releases the changes held for them. */
     record VerifyMainline(BuildId check) implements AttributionCommand {
         @Override
         public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {

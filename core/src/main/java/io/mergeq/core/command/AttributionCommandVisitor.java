@@ -20,5 +20,7 @@ public interface AttributionCommandVisitor<X extends Exception> {
 
     void visit(AttributionCommand.HoldForMainline command) throws X;
 
+    void visit(AttributionCommand.RetryHeldChange command) throws X;
+
     void visit(AttributionCommand.VerifyMainline command) throws X;
 }

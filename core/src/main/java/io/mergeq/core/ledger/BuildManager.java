@@ -9,6 +9,7 @@ import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.attribution.LostBuilds;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.CommandRejectedException;
 import io.mergeq.core.event.AttributionEvent;
@@ -16,7 +17,7 @@ import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.queue.ChangeList;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.VerdictRules;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -253,7 +254,8 @@ public final class BuildManager {
         // A worker gives a build up for causes outside the change, such as a remote that is down.
         boolean attributable = mayBeCausedByBuild
                 && !cancelledWithoutRequest
-                && state.lastConclusiveResultAtMs > build.getSpec().fundedAtMs();
+                && (state.rulesVersion >= RulesVersion.V4
+                        || state.lastConclusiveResultAtMs > build.getSpec().fundedAtMs());
         if (report.result().isConclusive()) {
             state.lastConclusiveResultAtMs = state.timeMs;
         }
@@ -320,14 +322,34 @@ public final class BuildManager {
 
     /** Returns the workers that run the same path, or on which a build of {@code head} was lost or has failed. */
     private Set<String> getAvoidedWorkers(PendingChange head, List<Build> samePathBuilds) {
-        Set<String> workerNames = getLosingWorkers(head);
+        Set<String> workerNames = new HashSet<>();
         samePathBuilds.forEach(build -> workerNames.add(build.getSpec().workerName()));
+        if (state.rulesVersion >= RulesVersion.V4) {
+            addLatestFailingWorkers(head, workerNames);
+            return workerNames;
+        }
+        workerNames.addAll(getLosingWorkers(head));
         for (Build build : head.conclusiveBuilds) {
             if (state.rulesVersion >= RulesVersion.V2 && BuildFailure.hasFailedCommand(build)) {
                 workerNames.add(build.getSpec().workerName());
             }
         }
         return workerNames;
+    }
+
+    /** Leaves out the worker whose failure or loss is the oldest if no other remains, so that repeated builds visit every worker. */
+    private void addLatestFailingWorkers(PendingChange head, Set<String> workerNames) {
+        List<BuildSpec> failures = head.getBuilds().stream()
+                .filter(build -> build.getRecord().result() == BuildResult.LOST || BuildFailure.hasFailedCommand(build))
+                .map(Build::getSpec)
+                .sorted(Comparator.comparingLong(build -> -build.id().value()))
+                .toList();
+        for (BuildSpec failure : failures) {
+            if (workerNames.add(failure.workerName())
+                    && !state.ledger.hasActiveWorker(failure.job(), name -> !workerNames.contains(name))) {
+                workerNames.remove(failure.workerName());
+            }
+        }
     }
 
     /** Once every worker of a job has lost a build of {@code head}, omits those that the limit on losses still needs. */
@@ -340,7 +362,7 @@ public final class BuildManager {
                 losingWorkers.add(build.getSpec().workerName());
                 latestJob = build.getSpec().job();
             }
-            if (VerdictRules.isAttributableLoss(build)) {
+            if (LostBuilds.isAttributable(build)) {
                 countedWorkers.add(build.getSpec().workerName());
             }
         }

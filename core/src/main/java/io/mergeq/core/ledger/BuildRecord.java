@@ -65,6 +65,16 @@ public record BuildRecord(
         return completion != null && completion.report().mergeFailure() != null;
     }
 
+    /** Returns whether another change than the head did not apply, which is no evidence about the head. */
+    public boolean isMergeFailureOfDependency() {
+        MergeFailure failure = completion == null ? null : completion.report().mergeFailure();
+        return failure != null && !failure.change().equals(spec.head());
+    }
+
+    public boolean isTimeout() {
+        return completion != null && completion.report().isTimeout();
+    }
+
     public boolean isContradicted() {
         return !contradictedTargets.isEmpty();
     }

@@ -26,6 +26,9 @@ public record BuildReport(
     public static final BuildReport WORKER_SHUTDOWN =
             new BuildReport(BuildResult.CANCELLED, List.of(), "the worker shut down");
 
+    /** The start of the message of a build that was stopped at its timeout. It is part of rules version 4. */
+    public static final String TIMEOUT_MESSAGE_PREFIX = "the command exceeded its timeout of ";
+
     private static final int MAX_HINT_LENGTH = 200;
 
     public BuildReport {
@@ -55,6 +58,10 @@ public record BuildReport(
     /** Returns whether this is {@link #WORKER_SHUTDOWN} or its stored form, which only the message identifies. */
     public boolean isWorkerShutdown() {
         return message.equals(WORKER_SHUTDOWN.message);
+    }
+
+    public boolean isTimeout() {
+        return result == BuildResult.FAILED && message.startsWith(TIMEOUT_MESSAGE_PREFIX);
     }
 
     public BuildReport withHints(List<ChangeId> hints) {

@@ -167,7 +167,7 @@ public final class LandingManager implements MainlineCommandVisitor<CommandRejec
         if (change.hasDependencies()) {
             throw new CommandRejectedException(INSUFFICIENT_EVIDENCE, "change " + change + " has dependencies");
         }
-        verdicts.resolveChange(change, new Verdict.Failed(command.reason(), command.message(), null, null, null));
+        verdicts.rejectChange(change, new Verdict.Failed(command.reason(), command.message(), null, null, null));
     }
 
     private void updateMainline(MainlineCommand.UpdateMainline command) throws CommandRejectedException {

@@ -78,6 +78,14 @@ final class Conflicts {
         return dependents;
     }
 
+    /** Returns the conflicting changes between the change's own rank and {@code rank}, in queue order. */
+    List<PendingChange> listChangesUpTo(long rank) {
+        List<PendingChange> changes = collectDistinct(
+                queue -> queue.getChangesBetween(Math.min(rank, change.getRank()), Math.max(rank, change.getRank())));
+        changes.sort(PendingChange.QUEUE_ORDER);
+        return changes;
+    }
+
     /** Like {@link #listDependents}, without those that have never had a build. */
     List<PendingChange> listBuiltDependents() {
         List<PendingChange> dependents = collectDistinct(queue -> queue.listBuiltChangesBehind(change));

@@ -2,11 +2,13 @@ package io.mergeq.core.queue;
 
 import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.CommandRejectedException;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.ledger.BuildManager;
 import io.mergeq.core.mainline.HoldReason;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -34,6 +36,9 @@ public final class HoldManager {
             HoldReason ownReason = change == root ? reason : HoldReason.PARENT_HELD;
             boolean inGraph = change.holdReason == null;
             change.holdReason = ownReason;
+            if (state.rulesVersion >= RulesVersion.V4) {
+                change.holdHistory = change.getHoldHistory().withHold(state.timeMs);
+            }
             state.events.add(new MainlineEvent.ChangeHeld(change.getId(), ownReason));
             if (inGraph) {
                 builds.invalidateBuilds(change);
@@ -57,6 +62,25 @@ public final class HoldManager {
                     Rejection.Reason.INVALID_ARGUMENT, "change " + id + " is urgent or landing, so it cannot be held");
         }
         holdChange(change, HoldReason.SUSPECTED);
+    }
+
+    /** Holds {@code change}, whose failure does not count while {@code prerequisites} are missing from its builds. */
+    void holdForPrerequisites(PendingChange change, List<PendingChange> prerequisites) {
+        holdChange(change, HoldReason.PREREQUISITE_HELD);
+        if (state.rulesVersion >= RulesVersion.V4) {
+            change.holdHistory = change.getHoldHistory()
+                    .withAwaitedChanges(
+                            prerequisites.stream().map(PendingChange::getId).toList());
+        }
+    }
+
+    public void retryChange(PendingChange root) throws CommandRejectedException {
+        if (root.holdReason == null || hasHeldParent(root)) {
+            throw new CommandRejectedException(
+                    Rejection.Reason.INVALID_ARGUMENT, "change " + root + " is not held, or its stack parent is");
+        }
+        root.holdHistory = root.getHoldHistory().withRetry();
+        releaseChanges(root::equals);
     }
 
     /** Releases the suspects that are urgent or have no former dependency left, each with its stack descendants. */
@@ -126,8 +150,10 @@ public final class HoldManager {
     private boolean hasFormerDependency(PendingChange suspect) {
         ChangeSpec spec = suspect.getSpec();
         if (suspect.holdReason == HoldReason.PREREQUISITE_HELD) {
-            return PrerequisiteRule.streamHeldPredecessors(state, suspect)
-                    .anyMatch(other -> !spec.getSharedTargets(other.getSpec()).isEmpty());
+            return suspect.getHoldHistory().awaitedChanges().stream().anyMatch(state.mainline.heldChanges::containsKey)
+                    || PrerequisiteRule.streamHeldPredecessors(state, suspect)
+                            .anyMatch(other ->
+                                    !spec.getSharedTargets(other.getSpec()).isEmpty());
         }
         return state.graph.hasConflictingChangeAhead(suspect)
                 || state.mainline.heldChanges.values().stream()
@@ -155,12 +181,20 @@ public final class HoldManager {
         int previousCount = 0;
         while (previousCount != state.mainline.heldChanges.size()) {
             previousCount = state.mainline.heldChanges.size();
-            for (PendingChange change : state.mainline.getHeldChanges()) {
+            for (PendingChange change : listInReleaseOrder()) {
                 if (filter.test(change)) {
                     releaseChange(change);
                 }
             }
         }
+    }
+
+    private List<PendingChange> listInReleaseOrder() {
+        return state.rulesVersion < RulesVersion.V4
+                ? state.mainline.getHeldChanges()
+                : state.mainline.heldChanges.values().stream()
+                        .sorted(PendingChange.ACCEPTANCE_ORDER)
+                        .toList();
     }
 
     private boolean isReleaseDue(PendingChange change) {
@@ -176,6 +210,10 @@ public final class HoldManager {
 
     private void releaseChange(PendingChange change) {
         state.mainline.heldChanges.remove(change.getId());
+        if (state.rulesVersion >= RulesVersion.V4) {
+            // The hold may have begun under an earlier version, which stored no history.
+            change.holdHistory = change.getHoldHistory();
+        }
         change.resetForRelease(state.nextSequence++);
         state.addToGraph(change);
         state.events.add(new MainlineEvent.ChangeReleased(

@@ -1,5 +1,7 @@
 package io.mergeq.core.queue;
 
+import io.mergeq.core.RulesVersion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,7 +20,7 @@ public record MoveLimit(List<Round> rounds) {
     /** The stalls of moves within this time mostly overlap, so they count as one round. */
     public static final long ROUND_DURATION_MS = 5 * 60_000;
 
-    /** The moves from {@code startedAtMs} on, when {@code nextSequence} exceeded the sequence of every pending change. */
+    /** The moves from {@code startedAtMs} on. {@code nextSequence} exceeds the sequence of every change that they passed. */
     public record Round(long startedAtMs, long nextSequence) {}
 
     public MoveLimit {
@@ -32,9 +34,15 @@ public record MoveLimit(List<Round> rounds) {
     }
 
     /** Returns the limit after a move that passed a conflicting change. */
-    public MoveLimit withMove(long timeMs, long nextSequence) {
+    public MoveLimit withMove(long timeMs, long nextSequence, int rulesVersion) {
         if (isRoundOpen(timeMs)) {
-            return this;
+            if (rulesVersion < RulesVersion.V4) {
+                return this;
+            }
+            List<Round> extendedRounds = new ArrayList<>(rounds);
+            extendedRounds.set(
+                    rounds.size() - 1, new Round(rounds.get(rounds.size() - 1).startedAtMs(), nextSequence));
+            return new MoveLimit(extendedRounds);
         }
         Stream<Round> retainedRounds = rounds.stream().skip(Math.max(0, rounds.size() - MAX_ROUND_COUNT));
         return new MoveLimit(Stream.concat(retainedRounds, Stream.of(new Round(timeMs, nextSequence)))

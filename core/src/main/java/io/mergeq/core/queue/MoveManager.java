@@ -92,18 +92,12 @@ final class MoveManager {
     private void moveChange(PendingChange change, @Nullable Long barrier, Set<PendingChange> affectedChanges) {
         long rank = change.computeRank(barrier);
         boolean movesAhead = rank < change.getRank();
-        List<PendingChange> passedChanges = movesAhead
-                ? change.getDependencies().stream()
-                        .filter(other -> other.getRank() > rank)
-                        .toList()
-                : change.getDependents().stream()
-                        .filter(other -> other.getRank() < rank)
-                        .toList();
+        List<PendingChange> passedChanges = change.conflicts.listChangesUpTo(rank);
         PendingChange successor = state.graph.moveChange(change, barrier);
         state.events.add(new QueueEvent.ChangeMoved(change.getId(), successor == null ? null : successor.getId()));
         if (movesAhead && !passedChanges.isEmpty()) {
-            state.controls =
-                    state.controls.withMoveLimit(state.controls.moveLimit().withMove(state.timeMs, state.nextSequence));
+            state.controls = state.controls.withMoveLimit(
+                    state.controls.moveLimit().withMove(state.timeMs, state.nextSequence, state.rulesVersion));
         }
         if (movesAhead) {
             reverseEdges(List.of(change), passedChanges);

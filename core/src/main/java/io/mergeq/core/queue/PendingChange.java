@@ -23,6 +23,12 @@ public final class PendingChange {
     public static final Comparator<PendingChange> QUEUE_ORDER =
             (first, second) -> Long.compare(first.getRank(), second.getRank());
 
+    /** A total order that no hold or move changes, from rules version 4 on. */
+    public static final Comparator<PendingChange> ACCEPTANCE_ORDER = Comparator.comparingLong(
+                    PendingChange::getAcceptedAtMs)
+            .thenComparingLong(
+                    change -> change.holdHistory == null ? change.sequence : change.holdHistory.firstSequence());
+
     /** The number of cancelled or lost builds retained per change. Older ones remain only in the event log. */
     static final int MAX_INCONCLUSIVE_BUILDS = 32;
 
@@ -69,6 +75,10 @@ public final class PendingChange {
     @Nullable
     @Internal
     public HoldReason holdReason;
+
+    @Nullable
+    @Internal
+    public HoldHistory holdHistory;
 
     @Nullable
     @Internal
@@ -143,6 +153,11 @@ public final class PendingChange {
     /** Returns why the change is held, or null while it is in the graph. */
     public @Nullable HoldReason getHoldReason() {
         return holdReason;
+    }
+
+    /** Returns the stored history, or for a change without one, that of a hold at its acceptance. */
+    public HoldHistory getHoldHistory() {
+        return holdHistory != null ? holdHistory : new HoldHistory(sequence, acceptedAtMs, 0, List.of());
     }
 
     /** Returns whether a failure of this change waits for its {@link FailureConfirmation}. It then gets only confirming builds. */
@@ -253,7 +268,6 @@ public final class PendingChange {
     }
 
     /** Returns a copy of the retained builds. {@link #addBuild} restores them from this order. */
-    @Internal
     public List<Build> getBuilds() {
         List<Build> builds = new ArrayList<>(runningBuilds);
         builds.addAll(cancellingBuilds);

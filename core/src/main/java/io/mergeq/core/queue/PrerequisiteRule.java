@@ -3,44 +3,57 @@ package io.mergeq.core.queue;
 import io.mergeq.core.QueueState;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.mainline.HoldReason;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * A change may need any conflicting change that was accepted before it, without declaring that. It must not fail while a move
- * or a suspect's hold keeps such a change out of its builds.
+ * or a hold keeps such a change out of its builds. It waits only for changes that precede it in {@link
+ * PendingChange#ACCEPTANCE_ORDER}, so the waits have no cycle.
  */
 final class PrerequisiteRule {
-    /** A change waits only for changes that precede it in this total order, so the waits have no cycle. */
-    private static final Comparator<PendingChange> ACCEPTANCE_ORDER =
-            Comparator.comparingLong(PendingChange::getAcceptedAtMs).thenComparingLong(PendingChange::getSequence);
-
-    /** Other holds last until somebody repairs the mainline, and the waiting change may be that fix. */
-    private static final Set<HoldReason> AWAITED_HOLDS =
+    /** Before rules version 4 nothing retries a held change, so the fix of the mainline must not wait for its repair. */
+    private static final Set<HoldReason> V3_AWAITED_HOLDS =
             Set.of(HoldReason.SUSPECTED, HoldReason.PREREQUISITE_HELD, HoldReason.PARENT_HELD);
 
     private PrerequisiteRule() {}
 
-    /** Returns whether an earlier change that affects the target of {@code failed} is held or follows {@code change}. */
-    static boolean mayLackPrerequisite(QueueState state, PendingChange change, Verdict.Failed failed) {
+    /** Returns the earlier changes that are held or follow {@code change}, and whose absence may explain {@code failed}. */
+    static List<PendingChange> listMissingChanges(QueueState state, PendingChange change, Verdict.Failed failed) {
         String target = Objects.requireNonNullElse(failed.target(), ChangeSpec.ALL_TARGETS);
-        return failed.reason() == FailureReason.BUILD_FAILED
-                && streamDisplacedPredecessors(state, change)
-                        .anyMatch(other -> other.getSpec().affectsTarget(target));
+        Stream<PendingChange> candidates = streamDisplacedPredecessors(state, change)
+                .filter(other -> other.getSpec().affectsTarget(target));
+        if (state.rulesVersion < RulesVersion.V4) {
+            return failed.reason() == FailureReason.BUILD_FAILED ? candidates.toList() : List.of();
+        }
+        List<PendingChange> missingChanges = candidates
+                .filter(other -> failed.reason() != FailureReason.PARENT_NOT_LANDED
+                        && !change.getSpec().getSharedTargets(other.getSpec()).isEmpty())
+                .sorted(PendingChange.ACCEPTANCE_ORDER)
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (!missingChanges.isEmpty()) {
+            missingChanges.removeAll(findUnexplainedFailures(state));
+        }
+        return missingChanges;
     }
 
-    /** Returns the held changes that were accepted before {@code change}, except those that may never be released. */
+    /** Returns the held changes that were accepted before {@code change}. */
     static Stream<PendingChange> streamHeldPredecessors(QueueState state, PendingChange change) {
-        return state.mainline.heldChanges.values().stream()
-                .filter(held -> Stream.iterate(
-                                held,
-                                Objects::nonNull,
-                                member -> state.mainline.heldChanges.get(
-                                        member.getSpec().parent()))
-                        .allMatch(member -> AWAITED_HOLDS.contains(member.holdReason)
-                                && ACCEPTANCE_ORDER.compare(member, change) < 0));
+        Stream<PendingChange> heldChanges = state.mainline.heldChanges.values().stream();
+        if (state.rulesVersion >= RulesVersion.V4) {
+            return heldChanges.filter(held -> isAcceptedBefore(held, change));
+        }
+        return heldChanges.filter(held -> Stream.iterate(
+                        held,
+                        Objects::nonNull,
+                        member ->
+                                state.mainline.heldChanges.get(member.getSpec().parent()))
+                .allMatch(member -> V3_AWAITED_HOLDS.contains(member.holdReason) && isAcceptedBefore(member, change)));
     }
 
     private static Stream<PendingChange> streamDisplacedPredecessors(QueueState state, PendingChange change) {
@@ -49,7 +62,33 @@ final class PrerequisiteRule {
             return dependents.filter(other -> change.isPrioritized() && other.getSequence() < change.getSequence());
         }
         return Stream.concat(
-                dependents.filter(other -> ACCEPTANCE_ORDER.compare(other, change) < 0),
-                streamHeldPredecessors(state, change));
+                dependents.filter(other -> isAcceptedBefore(other, change)), streamHeldPredecessors(state, change));
+    }
+
+    /**
+     * Returns the changes whose confirmed failure did not count because of changes that can no longer land. They would have
+     * failed without those holds, so no later change waits for them. A chain of holds thus ends with the suspects that began it.
+     */
+    private static Set<PendingChange> findUnexplainedFailures(QueueState state) {
+        List<PendingChange> waitingChanges = state.getPendingAndHeldChanges().stream()
+                .filter(change -> change.holdHistory != null
+                        && !change.holdHistory.awaitedChanges().isEmpty()
+                        && VerdictRules.findEligiblePass(change) == null)
+                .sorted(PendingChange.ACCEPTANCE_ORDER)
+                .toList();
+        Set<PendingChange> result = new HashSet<>();
+        for (PendingChange change : waitingChanges) {
+            if (change.getHoldHistory().awaitedChanges().stream().allMatch(id -> {
+                PendingChange awaited = state.findUndecidedChange(id);
+                return awaited == null ? !(state.findVerdict(id) instanceof Verdict.Landed) : result.contains(awaited);
+            })) {
+                result.add(change);
+            }
+        }
+        return result;
+    }
+
+    private static boolean isAcceptedBefore(PendingChange first, PendingChange second) {
+        return PendingChange.ACCEPTANCE_ORDER.compare(first, second) < 0;
     }
 }

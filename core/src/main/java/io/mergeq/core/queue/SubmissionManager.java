@@ -16,12 +16,35 @@ import io.mergeq.core.mainline.HoldReason;
 /** Accepts and withdraws changes, idempotently. */
 @Internal
 public final class SubmissionManager {
+    /**
+     * The limit on {@link QueueState#getPendingTargetCount} for a change that inherits targets. It applies under every rules version,
+     * because earlier releases logged stacks whose inherited targets no replica can hold.
+     */
+    private static final long MAX_PENDING_TARGET_COUNT = 2_000_000;
+
     private final QueueState state;
     private final VerdictManager verdicts;
 
     public SubmissionManager(QueueState state, VerdictManager verdicts) {
         this.state = state;
         this.verdicts = verdicts;
+    }
+
+    /** Rejects a new change whose request is small, but whose inherited targets would exhaust the heap. */
+    public void requireBoundedInheritance(ChangeSpec spec) throws CommandRejectedException {
+        PendingChange parent = spec.parent() == null ? null : state.findUndecidedChange(spec.parent());
+        if (parent != null
+                && state.getPendingTargetCount() + parent.getSpec().targets().size() > MAX_PENDING_TARGET_COUNT
+                && !spec.affectsAllTargets()
+                && !parent.getSpec().affectsAllTargets()
+                && !parent.getSpec().targets().stream().allMatch(spec::listsTarget)
+                && state.findSubmission(spec.id()) == null) {
+            throw new CommandRejectedException(
+                    Rejection.Reason.INVALID_ARGUMENT,
+                    "the pending changes have too many targets for change " + spec.id()
+                            + " to inherit those of its parent (limit " + MAX_PENDING_TARGET_COUNT
+                            + " in total); list them in targets, or submit it later");
+        }
     }
 
     public void submitChange(Submission submission) throws CommandRejectedException {

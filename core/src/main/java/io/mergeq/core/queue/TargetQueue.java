@@ -46,6 +46,12 @@ public final class TargetQueue extends AbstractList<PendingChange> implements Ra
         return changes.subList(countRanksBelow(change.getRank() + 1), changes.size());
     }
 
+    /** Returns the elements whose rank is greater than {@code lowerRank} and less than {@code upperRank}. */
+    List<PendingChange> getChangesBetween(long lowerRank, long upperRank) {
+        int start = countRanksBelow(lowerRank + 1);
+        return changes.subList(start, Math.max(start, countRanksBelow(upperRank)));
+    }
+
     List<PendingChange> listBuiltChangesBehind(PendingChange change) {
         List<PendingChange> builtChanges = new ArrayList<>();
         for (int index = countRanksBelow(change.getRank() + 1); index < changes.size(); index++) {

@@ -17,7 +17,6 @@ import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildManager;
 import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.legacy.LegacyVerdicts;
-import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.mainline.QueueMode;
 import java.util.HashSet;
 import java.util.List;
@@ -117,6 +116,14 @@ public final class VerdictManager {
     }
 
     private void evaluateChange(PendingChange change, boolean isProposed) {
+        if (state.rulesVersion >= RulesVersion.V4 && !change.resolved && !change.hasDependencies()) {
+            // The change that did not merge is final, so the same path now has another tree.
+            builds.discardFailures(
+                    change,
+                    change.conclusiveBuilds.stream()
+                            .filter(build -> build.getRecord().isMergeFailureOfDependency())
+                            .toList());
+        }
         Verdict verdict = change.resolved ? null : findDueVerdict(change);
         if (verdict != null) {
             applyVerdict(change, verdict, isProposed);
@@ -171,9 +178,10 @@ public final class VerdictManager {
      * that have another cause. Until then, and until the evidence confirms it, the failure is deferred.
      */
     private void applyVerdict(PendingChange change, Verdict verdict, boolean isProposed) {
-        if (!(verdict instanceof Verdict.Failed failed)
-                || (failed.reason() != FailureReason.BUILD_FAILED && failed.reason() != FailureReason.BUILDS_LOST)) {
+        if (!(verdict instanceof Verdict.Failed failed)) {
             resolveChange(change, verdict);
+        } else if (failed.reason() != FailureReason.BUILD_FAILED && failed.reason() != FailureReason.BUILDS_LOST) {
+            rejectChange(change, failed);
         } else if (state.rulesVersion < RulesVersion.V3) {
             LegacyVerdicts.applyBuildFailure(state, this, change, failed);
         } else if (restoreOrderForPrerequisite(change, failed)) {
@@ -184,17 +192,33 @@ public final class VerdictManager {
             }
         } else if (!isProposed || !state.getFailureConfirmation(change).isConfirmed()) {
             deferFailure(change, failed);
-        } else if (PrerequisiteRule.mayLackPrerequisite(state, change, failed)) {
-            holds.holdChange(change, HoldReason.PREREQUISITE_HELD);
         } else {
-            resolveChange(change, verdict);
+            failOrHoldChange(change, failed);
+        }
+    }
+
+    /** Applies a failure that needs no confirmation, unless {@code change} may need an earlier change. */
+    public void rejectChange(PendingChange change, Verdict.Failed failed) {
+        if (state.rulesVersion < RulesVersion.V4) {
+            resolveChange(change, failed);
+        } else if (!restoreOrderForPrerequisite(change, failed)) {
+            failOrHoldChange(change, failed);
+        }
+    }
+
+    private void failOrHoldChange(PendingChange change, Verdict.Failed failed) {
+        List<PendingChange> missingChanges = PrerequisiteRule.listMissingChanges(state, change, failed);
+        if (missingChanges.isEmpty()) {
+            resolveChange(change, failed);
+        } else {
+            holds.holdForPrerequisites(change, missingChanges);
         }
     }
 
     /** Returns whether {@code change} loses its priority instead of failing, because it may need an earlier change. */
     public boolean restoreOrderForPrerequisite(PendingChange change, Verdict.Failed failed) {
         boolean mayLackPrerequisite = (change.urgent || change.isPrioritized())
-                && PrerequisiteRule.mayLackPrerequisite(state, change, failed);
+                && !PrerequisiteRule.listMissingChanges(state, change, failed).isEmpty();
         if (mayLackPrerequisite) {
             moves.clearPriority(change);
         }
@@ -226,7 +250,7 @@ public final class VerdictManager {
         if (mergeFailure != null) {
             return mergeFailure;
         }
-        if (VerdictRules.hasReachedLossLimit(change, state.ledger)) {
+        if (VerdictRules.hasReachedLossLimit(change, state)) {
             String message = VerdictRules.MAX_LOST_BUILDS + " builds were lost while other builds completed";
             return new Verdict.Failed(FailureReason.BUILDS_LOST, message, null, null, null);
         }

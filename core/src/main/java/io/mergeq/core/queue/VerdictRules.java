@@ -3,16 +3,13 @@ package io.mergeq.core.queue;
 import io.mergeq.core.Internal;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.attribution.LostBuilds;
 import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildCompletion;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.MergeFailure;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.ledger.WorkerSession;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,7 +23,7 @@ public final class VerdictRules {
     /** After this many matching failures with no pass in between, a change's failure is due without a policy's proposal. */
     public static final int MAX_MATCHING_FAILURES = 8;
 
-    /** After this many matching builds are lost while other builds complete, a change fails. */
+    /** After this many matching builds are lost, a change fails unless that has another cause. */
     public static final int MAX_LOST_BUILDS = 8;
 
     public static final int MAX_REQUIRED_PASSES = 8;
@@ -154,45 +151,10 @@ public final class VerdictRules {
     }
 
     @Internal
-    public static boolean hasReachedLossLimit(PendingChange change, SlotLedger ledger) {
-        if (change.inconclusiveBuilds.size() < MAX_LOST_BUILDS
-                || change.hasDependencies()
-                || findEligiblePass(change) != null) {
-            return false;
-        }
-        List<BuildSpec> losses = change.inconclusiveBuilds.stream()
-                .filter(VerdictRules::isAttributableLoss)
-                .map(Build::getSpec)
-                .toList();
-        return losses.size() >= MAX_LOST_BUILDS
-                && losses.stream()
-                        .map(BuildSpec::job)
-                        .distinct()
-                        .anyMatch(job -> isLostOnEnoughWorkers(job, losses, ledger));
-    }
-
-    /** Only the workers of {@code job} count, because no other worker can lose it. */
-    private static boolean isLostOnEnoughWorkers(@Nullable String job, List<BuildSpec> losses, SlotLedger ledger) {
-        long workerCount = ledger.getSessions().stream()
-                .filter(session -> ledger.acceptsJob(session, job))
-                .map(WorkerSession::workerName)
-                .distinct()
-                .count();
-        long losingWorkerCount = losses.stream()
-                .filter(loss -> Objects.equals(loss.job(), job))
-                .map(BuildSpec::workerName)
-                .distinct()
-                .count();
-        return losingWorkerCount >= Math.max(2, Math.min(MAX_LOST_BUILDS, workerCount));
-    }
-
-    @Internal
-    public static boolean isAttributableLoss(Build build) {
-        BuildCompletion completion = build.getRecord().completion();
-        return completion != null
-                && completion.report().result() == BuildResult.LOST
-                && completion.attributable()
-                && build.isEligibleForLanding();
+    public static boolean hasReachedLossLimit(PendingChange change, QueueView queue) {
+        return !change.hasDependencies()
+                && LostBuilds.hasReachedLimit(change, queue)
+                && findEligiblePass(change) == null;
     }
 
     private static @Nullable MatchingFailure matchFailure(Build build) {

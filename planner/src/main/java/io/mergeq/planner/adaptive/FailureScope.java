@@ -23,7 +23,9 @@ final class FailureScope {
         for (TrackedBuild tracked : head.builds) {
             BuildRecord build = tracked.build.getRecord();
             boolean decides = target == null
-                    ? build.result() == BuildResult.FAILED && !build.isContradicted()
+                    ? build.result() == BuildResult.FAILED
+                            && !build.isMergeFailureOfDependency()
+                            && !build.isContradicted()
                     : build.failedTargets().contains(target) && !build.isContradictedOn(target);
             if (decides) {
                 decidedPathKeys.add(computeKey(

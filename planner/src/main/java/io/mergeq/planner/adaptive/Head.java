@@ -83,7 +83,7 @@ final class Head {
     /** Whether the errors of a failed build have pointed to this change. */
     boolean hinted;
 
-    /** See {@link PassRequirement#computeInitialPassCount}. */
+    /** See {@link PassRequirement#initializePassCount}. */
     int initialPassCount = 1;
 
     /** Whether the evidence suffices to fail the change, once a failed build's assumptions hold. */

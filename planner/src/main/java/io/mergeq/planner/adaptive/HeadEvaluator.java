@@ -71,6 +71,7 @@ final class HeadEvaluator {
     }
 
     void addHead(Head head) {
+        verdicts.addHead(head);
         costs.initializeCurve(
                 head, graph.listDependencies(head), graph.getHeads().size() - 1);
         urgencyChanged |= head.urgent;

@@ -1,6 +1,7 @@
 package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.planner.PlannerParameters;
 import java.util.Arrays;
@@ -14,9 +15,18 @@ final class HoldRule {
     /** After this many holds a change keeps its index, so that it reaches a verdict. */
     private static final int MAX_HOLD_COUNT = 3;
 
+    /** Each dependent that fails while the suspect is missing is held too, so a hold ahead of a long queue starts a long chain. */
+    private static final int MAX_DEPENDENT_COUNT = 256;
+
     private HoldRule() {}
 
     static boolean isHoldDue(Head head, PlanningContext context, long nowMs) {
+        return isLateSuspect(head, context, nowMs)
+                && hasOwnFailure(head)
+                && head.change.getDependents().size() <= MAX_DEPENDENT_COUNT;
+    }
+
+    private static boolean isLateSuspect(Head head, PlanningContext context, long nowMs) {
         if (head.urgent
                 || head.holdCount >= MAX_HOLD_COUNT
                 || head.dependentCount == 0
@@ -35,6 +45,18 @@ final class HoldRule {
                 && head.nextResultAtMs > nowMs + parameters.holdGracePeriod() * scaleMs
                 && Arrays.stream(context.graph().listDependents(head))
                         .anyMatch(dependent -> dependent.queuedAtMs < maxQueuedAtMs && waitsOnlyForSuspects(dependent));
+    }
+
+    /**
+     * The failures of its dependents do not tell a defect of {@code head} from a conflict with them. A hold would let the later
+     * change win that conflict.
+     */
+    private static boolean hasOwnFailure(Head head) {
+        return head.change.getConclusiveBuilds().stream()
+                .map(Build::getRecord)
+                .anyMatch(build -> build.result() == BuildResult.FAILED
+                        && !build.isMergeFailureOfDependency()
+                        && QueueTracker.isSelfContained(build));
     }
 
     /** Returns whether a build of {@code head} has passed that omits all of its unresolved dependencies. */

@@ -3,6 +3,7 @@ package io.mergeq.planner.adaptive;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.VerdictRules;
 
 /**
@@ -31,8 +32,26 @@ final class PassRequirement {
 
     private PassRequirement() {}
 
+    /** Returns whether the load of the queue is known. Without any slot, every queue looks busy. */
+    static boolean hasCapacity(QueueView queue) {
+        return queue.getLedger().getFreeSlotCount() + queue.getLedger().countChargedSlots() > 0
+                && !queue.getLedger().isFundingPaused();
+    }
+
+    /** Sets the passes that {@code head} needs if none of its builds fails. */
+    static void initializePassCount(Head head, QueueView queue) {
+        PendingChange change = head.change;
+        head.initialPassCount = change.getConclusiveBuilds().isEmpty()
+                        && change.getRunningBuilds().isEmpty()
+                ? computeInitialPassCount(queue)
+                : Math.min(change.getRequiredPassCount(), IDLE_PASS_COUNT);
+        if (head.initialPassCount > 1) {
+            head.belief.raiseIntermittentPrior(MIN_IDLE_INTERMITTENT_PRIOR);
+        }
+    }
+
     /** Returns the passes that a change needs if it enters {@code queue} now and none of its builds fails. */
-    static int computeInitialPassCount(QueueView queue) {
+    private static int computeInitialPassCount(QueueView queue) {
         int capacity = ValueAllocator.getCapacity(queue.getLedger());
         if (queue.getRulesVersion() < RulesVersion.V2 || computeLoad(queue) > 1) {
             return 1;
@@ -45,7 +64,7 @@ final class PassRequirement {
         if (context.queue().getRulesVersion() < RulesVersion.V2) {
             return 1;
         }
-        if (head.urgent || computeLoad(context.queue()) > 2) {
+        if (head.urgent || (hasCapacity(context.queue()) && computeLoad(context.queue()) > 2)) {
             head.initialPassCount = 1;
         }
         int failureCount = countResults(head, BuildResult.FAILED);
@@ -89,7 +108,9 @@ final class PassRequirement {
 
     private static int countResults(Head head, BuildResult result) {
         return (int) head.change.getConclusiveBuilds().stream()
-                .filter(build -> build.getRecord().result() == result && build.isEligibleForLanding())
+                .filter(build -> build.getRecord().result() == result
+                        && !build.getRecord().isMergeFailure()
+                        && build.isEligibleForLanding())
                 .count();
     }
 }

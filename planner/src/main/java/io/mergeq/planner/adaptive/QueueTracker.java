@@ -242,13 +242,7 @@ final class QueueTracker implements QueueObserver {
     private Head addHead(PendingChange change) {
         ChangeBelief belief = model.addChange(change, queue.getFinalCount(FinalState.LANDED));
         Head head = graph.addHead(change, belief, model.findNeighbors(belief));
-        head.initialPassCount = change.getConclusiveBuilds().isEmpty()
-                        && change.getRunningBuilds().isEmpty()
-                ? PassRequirement.computeInitialPassCount(queue)
-                : Math.min(change.getRequiredPassCount(), PassRequirement.IDLE_PASS_COUNT);
-        if (head.initialPassCount > 1) {
-            belief.raiseIntermittentPrior(PassRequirement.MIN_IDLE_INTERMITTENT_PRIOR);
-        }
+        PassRequirement.initializePassCount(head, queue);
         HeldSuspects.Entry hold = heldSuspects.findEntry(head.id);
         if (hold != null) {
             head.holdCount = hold.holdCount();
@@ -297,7 +291,7 @@ final class QueueTracker implements QueueObserver {
     }
 
     /** Returns whether the result of {@code build} can be interpreted without the changes that have left the queue. */
-    private static boolean isSelfContained(BuildRecord build) {
+    static boolean isSelfContained(BuildRecord build) {
         return build.failedTargets().isEmpty()
                 ? build.result() == BuildResult.PASSED || !build.isContradicted()
                 : build.failedTargets().stream().noneMatch(build::isContradictedOn);
@@ -308,6 +302,7 @@ final class QueueTracker implements QueueObserver {
         if (record.result() == BuildResult.PASSED) {
             model.observePass(tracked.tree);
         } else if (record.result() == BuildResult.FAILED
+                && !record.isMergeFailureOfDependency()
                 && head.change.getConclusiveBuilds().contains(tracked.build)) {
             List<ChangeId> hintedChanges =
                     record.hintedChanges().stream().limit(MAX_HINT_COUNT).toList();

@@ -54,7 +54,8 @@ final class ValueAllocator {
             removeHead(head);
             return;
         }
-        candidates.setPriority(head.fundingEntry, admission.admitsChange(head.change) ? stream.getBestValue() : 0);
+        candidates.setPriority(
+                head.fundingEntry, admission.admitsChange(head.change, queue) ? stream.getBestValue() : 0);
         runningBuilds.setPriority(head.preemptionEntry, -stream.getWorstValue());
     }
 
@@ -98,14 +99,13 @@ final class ValueAllocator {
 
     /** Returns the builds to preempt, given that {@code soonFreeCount} slots are free or about to be. */
     List<Command> preemptBuilds(SlotLedger ledger, int soonFreeCount, Consumer<Head> evaluator) {
-        if (ledger.isFundingPaused()) {
+        // While a lowered budget drains, a preempted build frees no slot.
+        if (ledger.isFundingPaused() || ledger.countChargedSlots() > ledger.getBudget()) {
             return List.of();
         }
         List<Command> commands = new ArrayList<>();
         int capacity = getCapacity(ledger);
-        // While a lowered budget drains, a preempted build frees no slot.
-        Head waiting =
-                capacity > ledger.getBudget() ? null : findBestAbove(candidates, parameters.minSlotPrice(), evaluator);
+        Head waiting = findBestAbove(candidates, parameters.minSlotPrice(), evaluator);
         double demand = waiting == null ? parameters.minSlotPrice() : waiting.fundingEntry.getPriority();
         double hysteresis = 1 + parameters.preemptionMargin();
         while (true) {

@@ -26,6 +26,9 @@ final class VerdictAdvisor {
     private final PlanningContext context;
     private final Set<Head> headsToCheck = new LinkedHashSet<>();
 
+    /** The heads that arrived while the queue had no slot, so that their number of passes is provisional. */
+    private final Set<Head> headsWithoutCapacity = new LinkedHashSet<>();
+
     VerdictAdvisor(PlanningContext context) {
         this.context = context;
     }
@@ -47,11 +50,25 @@ final class VerdictAdvisor {
         }
     }
 
+    void addHead(Head head) {
+        if (!PassRequirement.hasCapacity(context.queue())) {
+            headsWithoutCapacity.add(head);
+        }
+    }
+
     void removeHead(Head head) {
+        headsWithoutCapacity.remove(head);
         headsToCheck.remove(head);
     }
 
     List<Command> proposeCommands(long nowMs) {
+        if (!headsWithoutCapacity.isEmpty() && PassRequirement.hasCapacity(context.queue())) {
+            for (Head head : headsWithoutCapacity) {
+                PassRequirement.initializePassCount(head, context.queue());
+                scheduleCheck(head);
+            }
+            headsWithoutCapacity.clear();
+        }
         List<Command> commands = new ArrayList<>();
         // A head stays scheduled until it needs no command, because a command may be dropped.
         for (Iterator<Head> heads = headsToCheck.iterator(); heads.hasNext(); ) {

@@ -11,15 +11,18 @@ import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.queue.TargetSet;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.VerdictRules;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,9 @@ final class BaselineChecks implements Monitor {
     private static final int MAX_ADVANCE_BUILD_DURATIONS = 2;
 
     private static final long MIN_REVIEW_INTERVAL_MS = 1_000;
+
+    /** The {@code targets} of {@code failure} that need a check. */
+    private record UncheckedFailure(BuildFailure failure, List<String> targets) {}
 
     private final QueueView queue;
     private final AttributionView attribution;
@@ -72,7 +78,8 @@ final class BaselineChecks implements Monitor {
     public void observeEvent(QueueEvent event) {
         mayNeedCheck |= event instanceof AttributionEvent.FailureDeferred
                 || event instanceof AttributionEvent.FailuresDiscarded
-                || event instanceof QueueEvent.JobsRequired;
+                || event instanceof QueueEvent.JobsRequired
+                || mayRemoveWorker(event);
         mayPreempt |= event instanceof QueueEvent.ChangeResolved;
     }
 
@@ -92,38 +99,66 @@ final class BaselineChecks implements Monitor {
         }
     }
 
+    private static boolean mayRemoveWorker(QueueEvent event) {
+        return event instanceof QueueEvent.SessionClosed
+                || event instanceof QueueEvent.SessionSuspicionChanged
+                || event instanceof QueueEvent.ControlApplied
+                || event instanceof AttributionEvent.WorkerQuarantined;
+    }
+
     private void fundCheck(Round round) {
-        List<BuildFailure> unchecked = listFailuresWithoutCheck(attribution.listUsableChecks()).stream()
-                .filter(failure -> !attribution.hasMainlineFaultOn(failure.getTargets())
-                        && !queue.getFailureConfirmation(failure.build().getHead())
+        List<UncheckedFailure> unchecked = listUncheckedFailures(attribution.getRunningChecks()).stream()
+                .filter(entry -> !attribution.hasMainlineFaultOn(entry.failure.getTargets())
+                        && !queue.getFailureConfirmation(entry.failure.build().getHead())
                                 .isConfirmed())
                 .toList();
         // An earlier command of this round may end the fault that exempts a failure, and that has no event.
         mayNeedCheck = !unchecked.isEmpty() || !round.commands.isEmpty();
-        Map<Optional<String>, List<BuildFailure>> failuresByJob = unchecked.stream()
+        Map<Optional<String>, List<UncheckedFailure>> failuresByJob = unchecked.stream()
                 .collect(Collectors.groupingBy(
-                        failure -> Optional.ofNullable(failure.getJob()), LinkedHashMap::new, Collectors.toList()));
-        for (List<BuildFailure> jobFailures : failuresByJob.values()) {
-            TargetSet targets = new TargetSet();
-            jobFailures.forEach(failure -> targets.addAll(failure.getTargets()));
+                        entry -> Optional.ofNullable(entry.failure.getJob()), LinkedHashMap::new, Collectors.toList()));
+        for (List<UncheckedFailure> jobFailures : failuresByJob.values()) {
+            BuildFailure first = jobFailures.get(0).failure;
             checks.fundCheck(
                     round,
                     Purpose.BASELINE,
-                    targets.toList(),
-                    jobFailures.get(0).build().getSpec().head(),
-                    jobFailures.get(0).getJob(),
-                    jobFailures.stream().map(BuildFailure::getWorkerName).collect(Collectors.toSet()));
+                    jobFailures.stream()
+                            .flatMap(entry -> entry.targets.stream())
+                            .distinct()
+                            .toList(),
+                    first.build().getSpec().head(),
+                    first.getJob(),
+                    jobFailures.stream()
+                            .map(entry -> entry.failure.getWorkerName())
+                            .collect(Collectors.toSet()));
         }
     }
 
-    /** Returns the failures that may yet fail their change, and that none of {@code usableChecks} covers. */
-    private List<BuildFailure> listFailuresWithoutCheck(Collection<AttributionCheck> usableChecks) {
-        return failures.streamFailures()
-                .filter(failure -> usableChecks.stream().noneMatch(failure::isCoveredBy)
-                        && VerdictRules.findEligiblePass(failure.build().getHead()) == null
-                        && (!isLostWithSession(failure)
-                                || failure.build().getHead().isFailureDeferred()))
+    /** Returns the failures that may yet fail their change, and that the passed checks and {@code runningChecks} do not cover. */
+    private List<UncheckedFailure> listUncheckedFailures(Collection<AttributionCheck> runningChecks) {
+        List<AttributionCheck> usableChecks = Stream.concat(
+                        runningChecks.stream(), attribution.getPassedChecks().stream())
                 .toList();
+        Map<PendingChange, Boolean> lacksWorkerByChange = new HashMap<>();
+        List<UncheckedFailure> unchecked = new ArrayList<>();
+        failures.streamFailures().forEach(failure -> {
+            PendingChange change = failure.build().getHead();
+            boolean lacksWorker = change.isFailureDeferred()
+                    && lacksWorkerByChange.computeIfAbsent(
+                            change,
+                            unused -> queue.getFailureConfirmation(change).lacksConfirmingWorker());
+            Collection<AttributionCheck> countedChecks = lacksWorker ? runningChecks : usableChecks;
+            if (countedChecks.stream().noneMatch(failure::isCoveredBy)
+                    && VerdictRules.findEligiblePass(change) == null
+                    && (!isLostWithSession(failure) || change.isFailureDeferred())) {
+                List<String> targets =
+                        checks.maySplitChecks() ? failure.listUncheckedTargets(countedChecks) : failure.getTargets();
+                if (!targets.isEmpty()) {
+                    unchecked.add(new UncheckedFailure(failure, targets));
+                }
+            }
+        });
+        return unchecked;
     }
 
     /** Such a build did not start or finish, which a check of its targets does not explain. */
@@ -137,7 +172,7 @@ final class BaselineChecks implements Monitor {
         if (attribution.getOutage() != null) {
             return false;
         }
-        List<BuildFailure> waiting = listFailuresWithoutCheck(attribution.getPassedChecks());
+        List<UncheckedFailure> waiting = listUncheckedFailures(List.of());
         Optional<Build> oldestBuild = FailureIndex.streamRunningBuilds(queue).findFirst();
         long maxAgeMs = MAX_ADVANCE_BUILD_DURATIONS * attribution.getMeanPassDurationMs();
         int previousCount = round.commands.size();
@@ -149,7 +184,9 @@ final class BaselineChecks implements Monitor {
             if ((check.purpose() == Purpose.BASELINE || check.purpose() == Purpose.PERIODIC)
                     && !mayCoverFutureFailure
                     && isRunning(check)
-                    && waiting.stream().noneMatch(failure -> failure.isCoveredBy(check))) {
+                    && waiting.stream()
+                            .noneMatch(entry -> entry.failure.precedesCheck(check)
+                                    && check.coversPart(entry.targets, queue.getRulesVersion()))) {
                 round.commands.add(new Command.PreemptBuild(check.build()));
             }
         }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * failure that shares no possible cause with a recent one is <i>independent</i>, and counts as evidence of an outage.
  */
 final class BuildWindow {
+    /** While no check fails, a change that fails again after this many discarded failures is no evidence of an outage. */
+    static final int MAX_UNCHECKED_DISCARDS = 2;
+
     /** A finished build stays for this many build durations. */
     private static final int RETAINED_BUILD_DURATIONS = 2;
 
@@ -71,6 +74,7 @@ final class BuildWindow {
     private final Map<Symptom, Double> failureRates = new EnumMap<>(Symptom.class);
     private long ratedBuildCount = PRIOR_BUILD_COUNT;
     private long longestDurationMs = MIN_BUILD_DURATION_MS;
+    private boolean hasLatestCheckFailed;
 
     /** The queue retains no passes of landed changes, so only the failures after the latest pass are a fair sample. */
     BuildWindow(QueueView queue, FailureIndex failures) {
@@ -128,6 +132,9 @@ final class BuildWindow {
             return false;
         }
         sample.isRunning = false;
+        if (sample.isCheck()) {
+            hasLatestCheckFailed = failure != null;
+        }
         sample.finishedAtMs = sample.spec.fundedAtMs() + build.getRecord().getDurationMs();
         longestDurationMs = Math.max(longestDurationMs, build.getRecord().getDurationMs());
         if (failure == null) {
@@ -136,7 +143,10 @@ final class BuildWindow {
         Symptom symptom = Symptom.of(build);
         sample.symptom = symptom;
         sample.targets = failure.getTargets();
-        sample.isIndependent = !sample.isCheck() && claimCauses(listCauses(failure, symptom), sample.spec.fundedAtMs());
+        sample.isIndependent = !sample.isCheck()
+                && (hasLatestCheckFailed
+                        || BuildFailure.countDiscardedFailures(build.getHead()) < MAX_UNCHECKED_DISCARDS)
+                && claimCauses(listCauses(failure, symptom), sample.spec.fundedAtMs());
         return sample.isIndependent || sample.isCheck();
     }
 

@@ -1,22 +1,30 @@
 package io.mergeq.planner.attribution;
 
 import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.attribution.AttributionCheck.Purpose;
 import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.ledger.JobLedger;
+import io.mergeq.core.ledger.JobStatus;
 import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.TargetSet;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Proposes checks of the mainline within a limit for each purpose, on workers without recent failures. */
 final class CheckFunder {
-    private static final long MIN_BACKOFF_MS = 1_000;
+    static final long MIN_BACKOFF_MS = 1_000;
     private static final long MAX_BACKOFF_MS = 60_000;
 
     /** The backoff prolongs a fault by at most the inverse of this share of its duration. */
@@ -31,15 +39,14 @@ final class CheckFunder {
     /** The ratio of the limit on baseline checks to the limit on recovery checks and on tests of workers. */
     private static final int BASELINES_PER_OTHER_CHECK = 3;
 
-    /** A check of more targets builds all of them, which bounds the size of its command. */
-    private static final int MAX_LISTED_TARGETS = 10_000;
-
     private final QueueView queue;
-    private final Predicate<String> failingWorkers;
+    private final CheckSizeLimit sizeLimit;
+    private final WorkerMonitor workers;
 
-    CheckFunder(QueueView queue, Predicate<String> failingWorkers) {
+    CheckFunder(QueueView queue, CheckSizeLimit sizeLimit, WorkerMonitor workers) {
+        this.sizeLimit = sizeLimit;
         this.queue = queue;
-        this.failingWorkers = failingWorkers;
+        this.workers = workers;
     }
 
     /** Returns when the next check is due of a fault that began at {@code sinceMs} and last failed one at {@code failedAtMs}. */
@@ -55,9 +62,34 @@ final class CheckFunder {
         return Math.max(1, purpose == Purpose.BASELINE ? baselineLimit : baselineLimit / BASELINES_PER_OTHER_CHECK);
     }
 
+    /** Omits a check that waits for a job without a worker, so that it delays no other. */
     List<AttributionCheck> listRunningChecks(Purpose purpose) {
         return queue.getAttribution().getRunningChecks().stream()
-                .filter(check -> check.purpose() == purpose)
+                .filter(check -> check.purpose() == purpose && !isStalled(check))
+                .toList();
+    }
+
+    /** Returns whether the state machine adds up checks that each build a part of the targets in question. */
+    boolean maySplitChecks() {
+        return queue.getRulesVersion() >= RulesVersion.V4;
+    }
+
+    /** Returns the first of {@code targets} that one check of {@code job} can build, or with null one check of all their jobs. */
+    List<String> selectTargets(Collection<String> targets, @Nullable String job) {
+        if (!maySplitChecks()) {
+            return targets.size() > CheckSizeLimit.MAX_TARGET_COUNT
+                    ? List.of(ChangeSpec.ALL_TARGETS)
+                    : TargetSet.of(List.copyOf(targets)).toList();
+        }
+        JobLedger jobs = queue.getLedger().getJobs();
+        List<RequiredJob> blockedJobs = jobs.getRequiredJobs().stream()
+                .filter(required -> job == null && !jobs.hasWorker(required))
+                .toList();
+        return TargetSet.of(targets.stream()
+                        .filter(target -> blockedJobs.isEmpty()
+                                || Collections.disjoint(jobs.selectJobs(List.of(target)), blockedJobs))
+                        .limit(sizeLimit.getTargetCount())
+                        .toList())
                 .toList();
     }
 
@@ -65,24 +97,50 @@ final class CheckFunder {
         return listRunningChecks(purpose).size() < getLimit(purpose);
     }
 
-    /** Proposes a check, unless no suitable worker has a free slot. A failing worker is the first to have one. */
+    /** Proposes a check of {@link #selectTargets}, unless no suitable worker has a free slot. A failing worker is the first to have one. */
     void fundCheck(
             Round round,
             Purpose purpose,
-            List<String> targets,
+            Collection<String> targets,
             ChangeId trigger,
             @Nullable String job,
             Set<String> avoidedWorkers) {
         Predicate<String> isOtherWorker = name -> !avoidedWorkers.contains(name);
 
-        List<String> listedTargets = targets.size() > MAX_LISTED_TARGETS ? List.of(ChangeSpec.ALL_TARGETS) : targets;
+        List<String> listedTargets = selectTargets(targets, job);
+        if (listedTargets.isEmpty()) {
+            return;
+        }
         List<RequiredJob> jobs = queue.getLedger().getJobs().selectJobs(listedTargets);
         String firstJob = job != null || jobs.isEmpty() ? job : jobs.get(0).name();
-        Predicate<String> isPassing = name -> !failingWorkers.test(WorkerSession.createWorkerKey(name, firstJob));
-        SessionId session =
-                round.reserveSlot(firstJob, List.of(isOtherWorker.and(isPassing), isPassing, isOtherWorker));
+        Predicate<String> isPassing = name -> !workers.hasRecentFailure(WorkerSession.createWorkerKey(name, firstJob));
+        Predicate<String> passesChecks = name -> !workers.hasFailedCheck(WorkerSession.createWorkerKey(name, firstJob));
+        // During a fault the healthy workers have recent failures too, and a failing one may have none on record.
+        SessionId session = round.reserveSlot(
+                firstJob,
+                purpose == Purpose.RECOVERY
+                        ? List.of(isOtherWorker.and(isPassing), isOtherWorker)
+                        : List.of(
+                                isOtherWorker.and(isPassing),
+                                isPassing,
+                                isOtherWorker.and(passesChecks),
+                                passesChecks,
+                                isOtherWorker));
         if (session != null) {
             round.commands.add(new AttributionCommand.FundCheck(purpose, listedTargets, trigger, session, job));
         }
+    }
+
+    private boolean isStalled(AttributionCheck check) {
+        JobLedger jobs = queue.getLedger().getJobs();
+        List<JobStatus> statuses = Objects.requireNonNull(queue.getLedger().findChargedBuild(check.build()))
+                .getRecord()
+                .jobs();
+        return maySplitChecks()
+                && statuses.stream().noneMatch(JobStatus::isRunning)
+                && statuses.stream()
+                        .filter(JobStatus::isWaiting)
+                        .flatMap(status -> Stream.ofNullable(jobs.findJob(status.name())))
+                        .anyMatch(job -> !jobs.hasWorker(job));
     }
 }

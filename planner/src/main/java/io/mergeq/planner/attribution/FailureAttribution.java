@@ -9,9 +9,6 @@ import io.mergeq.core.command.Command;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.planner.Planner;
 import java.util.HashMap;
 import java.util.List;
@@ -45,10 +42,8 @@ public final class FailureAttribution {
                 observeFunding(Objects.requireNonNull(
                         queue.getLedger().findChargedBuild(funded.build().id())));
             } else if (event instanceof QueueEvent.BuildFinished finished) {
-                observeResult(
-                        finished.report(),
-                        Objects.requireNonNull(
-                                chargedBuilds.remove(finished.build().id())));
+                observeResult(Objects.requireNonNull(
+                        chargedBuilds.remove(finished.build().id())));
             } else {
                 monitors.forEach(monitor -> monitor.observeEvent(event));
             }
@@ -89,13 +84,16 @@ public final class FailureAttribution {
         FailureIndex failures = new FailureIndex(queue);
         OutageMonitor outages = new OutageMonitor(queue, failures);
         WorkerMonitor workers = new WorkerMonitor(queue, failures);
-        CheckFunder checks = new CheckFunder(queue, workers::hasRecentFailure);
+        CheckSizeLimit sizeLimit = new CheckSizeLimit(queue.getAttribution());
+        CheckFunder checks = new CheckFunder(queue, sizeLimit, workers);
         monitors = List.of(
                 failures,
+                sizeLimit,
                 outages,
                 workers,
                 new MainlineMonitor(queue, failures, outages),
                 new RecoveryChecks(queue, outages, checks),
+                new HoldRetries(queue, checks),
                 new ConfirmationMonitor(queue),
                 new BaselineChecks(queue, failures, checks),
                 new AdvanceChecks(queue, checks));
@@ -107,14 +105,11 @@ public final class FailureAttribution {
         monitors.forEach(monitor -> monitor.observeFunding(build));
     }
 
-    /** A build that is lost with its session, by a shutdown or after a cancel request says nothing about other failures. */
-    private void observeResult(BuildReport report, Build build) {
-        BuildRecord record = build.getRecord();
-        boolean isWorkerError = record.result() == BuildResult.LOST
-                && record.cancelReason() == null
-                && !report.isWorkerShutdown()
-                && queue.getLedger().findSession(record.spec().session()) != null;
-        BuildFailure failure = isWorkerError || BuildFailure.hasFailedCommand(build) ? BuildFailure.of(build) : null;
+    private void observeResult(Build build) {
+
+        BuildFailure failure = WorkerMonitor.isWorkerError(queue, build) || BuildFailure.hasFailedCommand(build)
+                ? BuildFailure.of(build)
+                : null;
         monitors.forEach(monitor -> monitor.observeResult(build, failure));
     }
 }

@@ -7,16 +7,19 @@ import io.mergeq.core.attribution.AttributionView;
 import io.mergeq.core.attribution.BuildFailure;
 import io.mergeq.core.attribution.FailedCheck;
 import io.mergeq.core.attribution.Fault;
+import io.mergeq.core.attribution.LostBuilds;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import io.mergeq.core.queue.VerdictRules;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -41,6 +44,9 @@ final class MainlineMonitor implements Monitor {
     private final OutageMonitor outages;
     private boolean mayHold = true;
 
+    /** The check that opened the fault, if this leader declared it. A later push cannot be its cause. */
+    private BuildId firstFailedCheck = BuildId.UNKNOWN;
+
     MainlineMonitor(QueueView queue, FailureIndex failures, OutageMonitor outages) {
         this.queue = queue;
         this.attribution = queue.getAttribution();
@@ -50,7 +56,7 @@ final class MainlineMonitor implements Monitor {
 
     @Override
     public void observeResult(Build build, @Nullable BuildFailure failure) {
-        mayHold |= failure != null;
+        mayHold = true;
     }
 
     @Override
@@ -62,6 +68,9 @@ final class MainlineMonitor implements Monitor {
     public void proposeCommands(Round round) {
         for (FailedCheck failure : attribution.getFailedChecks()) {
             if (isEvidence(failure)) {
+                if (attribution.getMainlineFault() == null) {
+                    firstFailedCheck = failure.check().build();
+                }
                 round.commands.add(new AttributionCommand.DeclareMainlineFault(
                         failure.check().build(), isBreakage(failure)));
                 mayHold = true;
@@ -108,11 +117,16 @@ final class MainlineMonitor implements Monitor {
     /** The discards precede the verification, because the fault is what keeps those failures from failing a change. */
     private boolean verifyMainline(Round round, @Nullable Fault fault) {
         for (AttributionCheck check : attribution.getPassedChecks()) {
-            boolean clearsFault = fault != null && fault.isClearedBy(check);
-            if (clearsFault) {
-                discardBuildsBefore(round, check);
+            boolean reducesFault = fault != null && fault.isReducedBy(check, queue.getRulesVersion());
+            if (fault != null && reducesFault) {
+                List<String> targets =
+                        fault.targets().stream().filter(check::coversTarget).toList();
+                discardBuildsBefore(round, check, targets);
+                restoreOrderOfRetries(round, targets);
             }
-            if (clearsFault || attribution.getDirectPushes().stream().anyMatch(push -> push.isIncludedIn(check))) {
+            if (reducesFault
+                    || attribution.getDirectPushes().stream()
+                            .anyMatch(push -> push.isReducedBy(check, queue.getRulesVersion()))) {
                 round.commands.add(new AttributionCommand.VerifyMainline(check.build()));
                 return true;
             }
@@ -120,17 +134,32 @@ final class MainlineMonitor implements Monitor {
         return false;
     }
 
-    private void discardBuildsBefore(Round round, AttributionCheck check) {
+    private void discardBuildsBefore(Round round, AttributionCheck check, List<String> repairedTargets) {
         Stream<Build> failedBuilds = failures.streamFailures()
-                .filter(failure -> attribution.hasMainlineFaultOn(failure.getTargets()))
+                .filter(failure -> TargetSet.intersectsSorted(repairedTargets, failure.getTargets()))
                 .map(BuildFailure::build);
-        Stream<Build> runningBuilds = FailureIndex.streamRunningBuilds(queue)
-                .filter(build ->
-                        attribution.hasBreakageOn(build.getHead().getSpec().targets()));
+        Stream<Build> runningBuilds =
+                FailureIndex.streamRunningBuilds(queue).filter(build -> isBrokenOn(build.getHead(), repairedTargets));
         FailureIndex.discardBuilds(
                 round,
                 Stream.concat(failedBuilds, runningBuilds)
                         .filter(build -> check.build().isAfter(build.getId())));
+    }
+
+    /** Holds the changes that are being retried again, so that all return in the order of their acceptance. */
+    private void restoreOrderOfRetries(Round round, List<String> repairedTargets) {
+        if (!queue.getMainline().getHeldChanges().isEmpty()) {
+            proposeHolds(
+                    round,
+                    queue.getPendingChanges().stream()
+                            .filter(change ->
+                                    change.getHoldHistory().retryCount() > 0 && isBrokenOn(change, repairedTargets)));
+        }
+    }
+
+    private boolean isBrokenOn(PendingChange change, List<String> faultTargets) {
+        return attribution.hasBreakageOn(faultTargets)
+                && TargetSet.intersectsSorted(faultTargets, change.getSpec().targets());
     }
 
     /** In an outage a hold helps no change. Returns whether there is a change to hold. */
@@ -138,39 +167,85 @@ final class MainlineMonitor implements Monitor {
         if (outages.explainsFailure(fault.build()) || hasLaterPush(fault.build(), fault.targets())) {
             return false;
         }
-        Set<PendingChange> changes = new TreeSet<>(PendingChange.QUEUE_ORDER);
-        failures.streamFailures()
-                .filter(failure -> attribution.hasBreakageOn(failure.getTargets()))
+        if (failures.discardFailures(round, this::isContradictedByPass)) {
+            return true;
+        }
+        Stream<PendingChange> failingChanges = failures
+                .streamFailures()
+                .filter(failure ->
+                        (BuildFailure.hasFailedCommand(failure.build()) || LostBuilds.isAttributable(failure.build()))
+                                && attribution.hasBreakageOn(failure.getTargets()))
                 .collect(Collectors.groupingBy(failure -> failure.build().getHead()))
-                .forEach((change, ownFailures) -> {
-                    if (change.isFailureDeferred() || isRuledOutAsFix(ownFailures)) {
-                        changes.add(change);
-                    }
-                });
-        changes.addAll(listChangesBeforePush(fault));
-        changes.removeIf(change -> change.getHoldReason() != null || VerdictRules.findEligiblePass(change) != null);
+                .entrySet()
+                .stream()
+                .filter(entry -> isRuledOutAsFix(entry.getKey(), entry.getValue()))
+                .map(Map.Entry::getKey);
+        return proposeHolds(round, Stream.concat(failingChanges, listChangesBeforePush(fault).stream()));
+    }
+
+    /** No worker is quarantined for a failure on a broken target, so a failing worker could keep the fix from its required passes. */
+    private boolean isContradictedByPass(BuildFailure failure) {
+        List<Build> passes = failure.build().getHead().getConclusiveBuilds().stream()
+                .filter(build -> build.getRecord().result() == BuildResult.PASSED && build.hasSamePath(failure.build()))
+                .toList();
+        return !passes.isEmpty()
+                && attribution.hasBreakageOn(failure.getTargets())
+                && passes.stream().noneMatch(pass -> pass.getSpec().workerName().equals(failure.getWorkerName()));
+    }
+
+    /** Returns whether one of {@code candidates} can be held. */
+    private static boolean proposeHolds(Round round, Stream<PendingChange> candidates) {
+        Set<PendingChange> changes = new TreeSet<>(PendingChange.QUEUE_ORDER);
+        candidates
+                .filter(change -> change.getHoldReason() == null && VerdictRules.findEligiblePass(change) == null)
+                .forEach(changes::add);
         changes.stream()
                 .filter(change -> change.getPendingAncestors().stream().noneMatch(changes::contains))
                 .forEach(change -> round.commands.add(new AttributionCommand.HoldForMainline(change.getId())));
         return !changes.isEmpty();
     }
 
-    /** The fix also fails in a tree that has a defective dependency, and nothing would release it from a hold. */
-    private static boolean isRuledOutAsFix(List<BuildFailure> failures) {
-        return failures.size() >= FAILURES_PER_HOLD
-                && failures.stream()
+    /**
+     * The fix also fails in a tree that has a defective dependency, and on a failing worker. A lost build does not show that it
+     * is no fix. A deferred change gets no further builds, so only a hold and its retry let it continue.
+     */
+    private boolean isRuledOutAsFix(PendingChange change, List<BuildFailure> failuresAndLosses) {
+        List<BuildFailure> ownFailures = failuresAndLosses.stream()
+                .filter(failure -> BuildFailure.hasFailedCommand(failure.build()))
+                .toList();
+        Set<String> failedWorkers =
+                ownFailures.stream().map(BuildFailure::getWorkerName).collect(Collectors.toSet());
+        List<Build> buildsElsewhere = change.getRunningBuilds().stream()
+                .filter(build -> !failedWorkers.contains(build.getSpec().workerName()))
+                .toList();
+        if (change.isFailureDeferred()) {
+            return buildsElsewhere.isEmpty();
+        } else if (ownFailures.size() < FAILURES_PER_HOLD) {
+            return false;
+        }
+        BuildFailure deciding = ownFailures.get(FAILURES_PER_HOLD - 1);
+        return buildsElsewhere.stream().noneMatch(build -> build.getSpec().fundedAtMs() < deciding.getFinishedAtMs())
+                && (failedWorkers.size() > 1
+                        || !queue.getLedger().hasActiveWorker(deciding.getJob(), name -> !failedWorkers.contains(name)))
+                && change.getConclusiveBuilds().stream()
+                        .noneMatch(build ->
+                                build.getRecord().result() == BuildResult.PASSED && build.isEligibleForLanding())
+                && ownFailures.stream()
                         .anyMatch(failure -> !failure.build().getRecord().isContradicted()
                                 && FailureSuspects.listSuspects(failure).size() == 1);
     }
 
-    /** A change that was accepted before the push that broke the mainline is not its fix, so it needs no failure to be held. */
+    /** A change that was accepted before the push that broke the mainline is seldom its fix, so it needs no failure to be held. */
     private List<PendingChange> listChangesBeforePush(Fault fault) {
         return attribution.getDirectPushes().stream()
-                .filter(push -> TargetSet.intersectsSorted(push.targets(), fault.targets()))
+                .filter(push -> !push.firstBuild().isAfter(firstFailedCheck)
+                        && TargetSet.intersectsSorted(push.targets(), fault.targets()))
                 .limit(1)
                 .flatMap(push ->
                         queue.getPendingChanges().stream().filter(change -> change.getSequence() < push.nextSequence()))
-                .filter(change -> attribution.hasBreakageOn(change.getSpec().targets()))
+                .filter(change -> !change.isUrgent()
+                        && !change.isPrioritized()
+                        && attribution.hasBreakageOn(change.getSpec().targets()))
                 .toList();
     }
 }

@@ -222,7 +222,14 @@ final class OutageMonitor implements Monitor {
     private static boolean isFailedBy(Build build, FailureInterval interval) {
         return interval.containsBuild(build.getId())
                 && Symptom.of(build) == interval.symptom()
-                && (interval.isTotal() || BuildFailure.countDiscardedFailures(build.getHead()) < MAX_PARTIAL_DISCARDS);
+                && BuildFailure.countDiscardedFailures(build.getHead()) < getMaxDiscardCount(interval);
+    }
+
+    private static int getMaxDiscardCount(FailureInterval interval) {
+        if (!interval.isTotal()) {
+            return MAX_PARTIAL_DISCARDS;
+        }
+        return interval.failedCheckCount() > 0 ? Integer.MAX_VALUE : BuildWindow.MAX_UNCHECKED_DISCARDS;
     }
 
     private boolean isHandled(FailureInterval interval) {

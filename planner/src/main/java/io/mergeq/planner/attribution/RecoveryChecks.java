@@ -15,9 +15,13 @@ import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.TargetSet;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,7 +38,19 @@ final class RecoveryChecks implements Monitor {
     /** When the latest test of each quarantined worker ended. */
     private final Map<String, Long> testEndTimesMs = new HashMap<>();
 
+    /** The workers on which a check of the fault has failed. The next one avoids them, because they may be the cause. */
+    private final Set<String> failedWorkers = new HashSet<>();
+
     private long checkFailedAtMs = Long.MIN_VALUE;
+
+    /** The index among the fault's targets at which the next check starts, if it cannot build all of them. */
+    private int firstTargetIndex;
+
+    /** Until this time, the slot of a check that did not pass is left to the changes. */
+    private long pausedUntilMs = Long.MIN_VALUE;
+
+    /** Whether a check of all targets has timed out since the latest direct push. It cannot be split. */
+    private boolean hasFullCheckTimedOut;
 
     /** The last build that was funded before the targets of the fault were last modified. */
     private long lastOutdatedBuildId;
@@ -51,11 +67,19 @@ final class RecoveryChecks implements Monitor {
         if (build.getKind() != BuildKind.MAINLINE_CHECK) {
             return;
         }
+        ChangeSpec check = build.getHead().getSpec();
         String workerKey = build.getSpec().getWorkerKey();
         if (attribution.getQuarantines().containsKey(workerKey)) {
             testEndTimesMs.put(workerKey, queue.getTimeMs());
         } else if (failure != null) {
             checkFailedAtMs = queue.getTimeMs();
+            failedWorkers.add(build.getSpec().workerName());
+            firstTargetIndex += check.targets().size();
+            hasFullCheckTimedOut |=
+                    check.affectsAllTargets() && build.getRecord().isTimeout();
+        }
+        if (failure != null) {
+            pausedUntilMs = queue.getTimeMs() + CheckFunder.MIN_BACKOFF_MS;
         }
     }
 
@@ -64,6 +88,7 @@ final class RecoveryChecks implements Monitor {
         if (event instanceof AttributionEvent.WorkerReinstated reinstated) {
             testEndTimesMs.remove(reinstated.workerName());
         } else if (event instanceof MainlineEvent.MainlineUpdated updated) {
+            hasFullCheckTimedOut = false;
             observeModification(updated.update().targets());
         } else if (event instanceof QueueEvent.ChangeResolved resolved
                 && resolved.outcome().isLanded()) {
@@ -77,9 +102,17 @@ final class RecoveryChecks implements Monitor {
         if (fault == null) {
             fault = outages.findFault();
         }
+        if (fault == null) {
+            failedWorkers.clear();
+        }
+        // These checks repeat without limit, and would otherwise pass the last slot from one to the next.
+        if (queue.getLedger().getFreeSlotCount() <= 1
+                && !queue.getLedger().isFundingPaused()
+                && !round.isDue(pausedUntilMs)) {
+            return;
+        }
         if (fault != null && isRecoveryCheckDue(round, fault)) {
-            checks.fundCheck(
-                    round, Purpose.RECOVERY, fault.targets(), fault.trigger(), fault.job(), Set.of(fault.workerName()));
+            checkFault(round, fault);
         }
         if (!attribution.getDirectPushes().isEmpty()) {
             checkDirectPushes(round);
@@ -87,6 +120,16 @@ final class RecoveryChecks implements Monitor {
         if (!attribution.getQuarantines().isEmpty() && checks.isBelowLimit(Purpose.WORKER_TEST)) {
             testWorker(round);
         }
+    }
+
+    private void checkFault(Round round, Fault fault) {
+        failedWorkers.add(fault.workerName());
+        if (!queue.getLedger().hasActiveWorker(fault.job(), name -> !failedWorkers.contains(name))) {
+            failedWorkers.retainAll(Set.of(fault.workerName()));
+        }
+        List<String> targets = new ArrayList<>(fault.targets());
+        Collections.rotate(targets, -firstTargetIndex);
+        checks.fundCheck(round, Purpose.RECOVERY, targets, fault.trigger(), fault.job(), failedWorkers);
     }
 
     private void observeModification(List<String> targets) {
@@ -105,21 +148,27 @@ final class RecoveryChecks implements Monitor {
         }
         long intervalMs = attribution.getMeanPassDurationMs() / checks.getLimit(Purpose.RECOVERY);
         return checks.listRunningChecks(Purpose.RECOVERY).stream()
-                .filter(check -> fault.isClearedBy(check) && check.build().value() > lastOutdatedBuildId)
+                .filter(check -> fault.isReducedBy(check, queue.getRulesVersion())
+                        && check.build().value() > lastOutdatedBuildId)
                 .reduce((earlier, later) -> later)
                 .map(check -> round.isDue(check.fundedAtMs() + intervalMs)
                         && !queue.getMainline().getHeldChanges().isEmpty())
                 .orElse(true);
     }
 
-    /** A push on the targets of a fault waits until the fault is cleared. */
+    /** The targets of a fault wait until it is cleared. */
     private void checkDirectPushes(Round round) {
         if (!checks.listRunningChecks(Purpose.DIRECT_PUSH).isEmpty()) {
             return;
         }
         TargetSet targets = new TargetSet();
         for (DirectPush push : attribution.getDirectPushes()) {
-            if (!attribution.hasMainlineFaultOn(push.targets())) {
+            if (checks.maySplitChecks()) {
+                targets.addAll(push.targets().stream()
+                        .filter(target -> !attribution.hasMainlineFaultOn(List.of(target))
+                                && !(hasFullCheckTimedOut && target.equals(ChangeSpec.ALL_TARGETS)))
+                        .toList());
+            } else if (!attribution.hasMainlineFaultOn(push.targets())) {
                 targets.addAll(push.targets());
             }
         }
@@ -141,7 +190,11 @@ final class RecoveryChecks implements Monitor {
             SessionId session = round.reserveTestSlot(fault);
             if (session != null) {
                 round.commands.add(new AttributionCommand.FundCheck(
-                        Purpose.WORKER_TEST, fault.targets(), fault.trigger(), session, fault.job()));
+                        Purpose.WORKER_TEST,
+                        checks.selectTargets(fault.targets(), fault.job()),
+                        fault.trigger(),
+                        session,
+                        fault.job()));
                 return;
             }
         }

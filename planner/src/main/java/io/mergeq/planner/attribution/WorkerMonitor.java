@@ -10,7 +10,9 @@ import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.ChangeId;
@@ -64,6 +66,9 @@ final class WorkerMonitor implements Monitor {
     /** The failure that completed the streak of each worker that is not quarantined yet. */
     private final Map<String, BuildFailure> candidates = new LinkedHashMap<>();
 
+    /** The workers that have failed a check since their latest pass, also if the mainline may have been the cause. */
+    private final Set<String> checkFailingWorkers = new HashSet<>();
+
     private boolean mayDiscard = true;
 
     /** The mean score of a worker at its passes, which defects and flakes cause. */
@@ -78,19 +83,40 @@ final class WorkerMonitor implements Monitor {
         failures.streamFailures().filter(this::isAfterLastPass).forEach(this::addFailure);
     }
 
+    /** A build that is lost with its session, by a shutdown or after a cancel request says nothing about other failures. */
+    static boolean isWorkerError(QueueView queue, Build build) {
+        BuildRecord record = build.getRecord();
+        return record.result() == BuildResult.LOST
+                && record.cancelReason() == null
+                && !Objects.requireNonNull(record.completion()).report().isWorkerShutdown()
+                && queue.getLedger().findSession(record.spec().session()) != null;
+    }
+
     boolean hasRecentFailure(String workerKey) {
-        return streaks.containsKey(workerKey);
+        return streaks.containsKey(workerKey) || hasFailedCheck(workerKey);
+    }
+
+    boolean hasFailedCheck(String workerKey) {
+        return checkFailingWorkers.contains(workerKey);
     }
 
     @Override
     public void observeResult(Build build, @Nullable BuildFailure failure) {
         if (failure != null) {
             addFailure(failure);
+            if (build.getKind() == BuildKind.MAINLINE_CHECK) {
+                checkFailingWorkers.add(failure.getWorkerKey());
+            }
         } else if (build.getRecord().result() == BuildResult.PASSED) {
             if (!build.hasJobs()) {
                 recordPass(build.getSpec().workerName());
             }
-            BuildFailure.listFailures(build.getHead()).stream()
+            // A change that this pass has landed still lists its builds.
+            build.getHead().getBuilds().stream()
+                    .filter(earlier -> isWorkerError(queue, earlier)
+                            || (BuildFailure.hasFailedCommand(earlier)
+                                    && earlier.getRecord().cancelReason() != CancelReason.INVALIDATED))
+                    .map(BuildFailure::of)
                     .filter(earlier ->
                             isAfterLastPass(earlier) && earlier.build().hasSamePath(build))
                     .forEach(this::addContradiction);
@@ -159,8 +185,8 @@ final class WorkerMonitor implements Monitor {
         return !Objects.requireNonNull(streaks.get(failure.getWorkerKey()))
                         .contradictedBuilds
                         .isEmpty()
-                || (WORKERS_PER_QUARANTINE * attribution.getQuarantines().size()
-                                < ledger.getSessions().size()
+                || (WORKERS_PER_QUARANTINE * (attribution.getQuarantines().size() + 1)
+                                <= ledger.getSessions().size()
                         && ledger.hasActiveWorker(failure.getJob(), name -> !name.equals(failure.getWorkerName())));
     }
 
@@ -171,6 +197,7 @@ final class WorkerMonitor implements Monitor {
         } else if (!hasOtherCause(failure.getTargets())
                 && queue.getLedger().findSession(failure.build().getSpec().session()) != null) {
             Streak streak = streaks.computeIfAbsent(name, unused -> new Streak());
+
             int pointCount = BuildFailure.hasFailedCommand(failure.build()) ? 1 : WORKER_ERROR_POINTS;
             addPoints(
                     streak,
@@ -218,6 +245,7 @@ final class WorkerMonitor implements Monitor {
 
     private void clearStreak(String workerKey) {
         streaks.remove(workerKey);
+        checkFailingWorkers.remove(workerKey);
         candidates.remove(workerKey);
     }
 

@@ -30,7 +30,7 @@ final class GreedyAllocator {
         int maxCount = Math.min(freeSlotCount, admission.getMaxBuildCount());
         List<HeadCursor> skipped = new ArrayList<>();
         for (; best != null && commands.size() < maxCount; best = candidates.peekBest()) {
-            if (!admission.admitsChange(best.getHead())) {
+            if (!admission.admitsChange(best.getHead(), queue)) {
                 candidates.removeEntry(best);
                 skipped.add(best);
                 continue;

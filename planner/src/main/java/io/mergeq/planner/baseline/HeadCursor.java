@@ -3,6 +3,7 @@ package io.mergeq.planner.baseline;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.MatchingFailure;
 import io.mergeq.core.queue.PendingChange;
@@ -10,9 +11,12 @@ import io.mergeq.core.queue.VerdictRules;
 import io.mergeq.planner.enumeration.CandidateHeap;
 import io.mergeq.planner.enumeration.PathStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** One head's position in its path stream: the likeliest path that needs a build. */
 final class HeadCursor extends CandidateHeap.Entry {
@@ -23,7 +27,7 @@ final class HeadCursor extends CandidateHeap.Entry {
     private int rank = -1;
 
     HeadCursor(PendingChange head, PathStream<PendingChange> paths, double ancestorScore) {
-        super(head.getSequence());
+        super(head.getRank());
         this.head = head;
         this.paths = paths;
         this.ancestorScore = ancestorScore;
@@ -59,13 +63,18 @@ final class HeadCursor extends CandidateHeap.Entry {
         return ids;
     }
 
-    /** A failure whose assumptions held leaves its path uncovered, so that a second build confirms it. */
+    /** A failure whose assumptions held leaves its path uncovered, so that a second build confirms it. So do too few passes. */
     private void markConclusiveBuilds() {
         List<Build> unconfirmedFailures = VerdictRules.findMatchingFailures(head).stream()
                 .map(MatchingFailure::build)
                 .toList();
+        Map<Set<ChangeId>, Integer> passCounts = new HashMap<>();
         for (Build build : head.getConclusiveBuilds()) {
-            if (!unconfirmedFailures.contains(build)) {
+            boolean isCovered = build.getRecord().result() == BuildResult.PASSED
+                    ? build.isEligibleForLanding()
+                            && passCounts.merge(findOmittedIds(build), 1, Integer::sum) >= head.getRequiredPassCount()
+                    : !unconfirmedFailures.contains(build);
+            if (isCovered) {
                 markCovered(build);
             }
         }
@@ -73,13 +82,11 @@ final class HeadCursor extends CandidateHeap.Entry {
 
     private void markCovered(Build build) {
         if (build.isEligibleForLanding()) {
-            Set<ChangeId> excludedIds = new HashSet<>();
-            for (PendingChange dependency : head.getDependencies()) {
-                if (!build.includesDependency(dependency)) {
-                    excludedIds.add(dependency.getId());
-                }
-            }
-            coveredPaths.add(excludedIds);
+            coveredPaths.add(findOmittedIds(build));
         }
+    }
+
+    private static Set<ChangeId> findOmittedIds(Build build) {
+        return build.getOmittedDependencies().stream().map(PendingChange::getId).collect(Collectors.toSet());
     }
 }

@@ -60,7 +60,7 @@ public final class QueueOrderPlanner implements Planner {
                 (sequence, change) -> commands.put(sequence, new Command.FailChange(change.getId(), null)));
         JobAdmission admission = JobAdmission.readQueue(queue, isSlotAwaited);
         unfundedChanges.values().stream()
-                .filter(admission::admitsChange)
+                .filter(change -> admission.admitsChange(change, queue))
                 .limit(Math.min(queue.getLedger().getFreeSlotCount(), admission.getMaxBuildCount()))
                 .forEach(change -> commands.put(
                         change.getSequence(), new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of())));

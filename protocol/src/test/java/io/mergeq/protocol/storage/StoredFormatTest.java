@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.ByteSource;
 import io.mergeq.core.QueueSnapshot;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
@@ -121,7 +122,8 @@ class StoredFormatTest {
         int checksumOffset = bytes.length - Integer.BYTES;
         ByteBuffer.wrap(bytes).putInt(checksumOffset, Envelope.computeChecksum(bytes, checksumOffset));
         assertThatThrownBy(() -> CommandBatchCodec.decodeEntry(bytes))
-                .hasMessage("log entry has format version 99, but this release reads only versions up to 3");
+                .hasMessage("log entry has format version 99, but this release reads only versions up to "
+                        + RulesVersion.LATEST);
     }
 
     @Test

@@ -21,6 +21,7 @@ import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
@@ -42,7 +43,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -62,7 +63,7 @@ final class VirtualFarm {
 
     record Result(BuildReport report, Duration duration) {}
 
-    /** A build as it starts. {@code tree} holds the ids of its changes, the landed ones included. */
+    /** A build as it starts. {@code tree} holds the ids of its changes, the landed ones included, in order. */
     record Run(String workerName, List<String> targets, Set<String> tree) {}
 
     private final VirtualEventLoop loop = new VirtualEventLoop();
@@ -73,8 +74,9 @@ final class VirtualFarm {
     private final HistoryChecker checker = HistoryChecker.forCluster(0);
     private final TransitionConverter converter = new TransitionConverter();
     private final List<LogEvent> events = new ArrayList<>();
-    private final Policy policy;
+    private Policy policy;
     private Planner planner;
+
     private QueueStateMachine replica;
     private boolean completesPushes = true;
     private boolean oneBuildWorkers;
@@ -104,6 +106,35 @@ final class VirtualFarm {
         planner = new AttributingPlanner(queue, policy.createPlanner(queue, List.of()));
     }
 
+    void switchPolicy(Policy newPolicy) {
+        policy = newPolicy;
+        replacePlanner();
+    }
+
+    /** Returns a result that takes {@code duration}, or a timeout if that exceeds {@code timeout}. */
+    static Result limitDuration(BuildReport report, Duration duration, Duration timeout) {
+        return duration.compareTo(timeout) <= 0
+                ? new Result(report, duration)
+                : new Result(
+                        new BuildReport(BuildResult.FAILED, List.of(), BuildReport.TIMEOUT_MESSAGE_PREFIX + timeout),
+                        timeout);
+    }
+
+    /** Ends the session of a worker, by a shutdown or a crash, and opens another. */
+    void restartWorker(String name, boolean isShutdown) {
+        WorkerSession session = queue.getLedger().getSessions().stream()
+                .filter(open -> open.workerName().equals(name))
+                .findFirst()
+                .orElseThrow();
+        if (isShutdown) {
+            queue.getLedger()
+                    .getSessionBuilds(session.id())
+                    .forEach(build -> finishBuild(build.getSpec(), BuildReport.WORKER_SHUTDOWN));
+        }
+        applyCommand(new Command.CloseSession(session.id()));
+        applyCommand(new Command.OpenSession(new SessionId(session.id() + "+"), name, session.slotCount()));
+    }
+
     /** Records a push that affects {@code targets}. The first call gives the queue a repository. */
     void pushDirectly(String... targets) {
         String commit = "push-" + events.size();
@@ -126,7 +157,12 @@ final class VirtualFarm {
     }
 
     void submitChange(String id, String... targets) {
-        ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", List.of(targets), 1, null);
+        submitStackedChange(id, null, List.of(targets));
+    }
+
+    void submitStackedChange(String id, String parent, List<String> targets) {
+        ChangeSpec spec = new ChangeSpec(
+                new ChangeId(id), "author", "", targets, 1, parent == null ? null : new ChangeId(parent));
         applyCommand(
                 new Command.SubmitChange(new Submission(spec, new Payload("test/1", "", List.of()), "author", id)));
     }
@@ -216,7 +252,7 @@ final class VirtualFarm {
 
     private void startBuild(BuildSpec build) {
         BuildRequest request = machine.createBuildRequest(queue.getLedger().findChargedBuild(build.id()));
-        Set<String> tree = new HashSet<>(listChanges(FinalState.LANDED));
+        Set<String> tree = new LinkedHashSet<>(listChanges(FinalState.LANDED));
         if (build.kind() != BuildKind.MAINLINE_CHECK) {
             request.changes().forEach(change -> tree.add(change.id().value()));
         }
@@ -234,7 +270,8 @@ final class VirtualFarm {
         applyCommand(new Command.FinishBuild(build.id(), build.session(), report));
         if (oneBuildWorkers) {
             applyCommand(new Command.CloseSession(build.session()));
-            addWorker("successor-of-" + build.id(), 1);
+            String name = "job-" + build.id();
+            applyCommand(new Command.OpenSession(SessionId.forJob(loop.getNowMs(), name), name, 1));
         }
     }
 

@@ -237,7 +237,7 @@ final class BuildRunner {
                 new BuildReport(
                         BuildResult.FAILED,
                         workspace.readFailedTargets(),
-                        "the command exceeded its timeout of " + Values.formatDuration(config.timeout()));
+                        BuildReport.TIMEOUT_MESSAGE_PREFIX + Values.formatDuration(config.timeout()));
             case CANCELLED -> BuildReport.of(BuildResult.CANCELLED);
             case LEASE_ENDED -> ABORTED;
         };

@@ -1,0 +1,123 @@
+package io.mergeq.core.attribution;
+
+import io.mergeq.core.Internal;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildCompletion;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.SlotLedger;
+import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.VerdictRules;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lost builds that count against a change. They count only toward {@link FailureReason#BUILDS_LOST}, never toward another
+ * verdict or a hold as a suspect.
+ *
+ * <p>From rules version 4 on, {@link VerdictRules#MAX_LOST_BUILDS} of them stop the change's ordinary builds. {@link
+ * FailureConfirmation} then repeats the build until that many were lost one after another, on enough workers.
+ */
+public final class LostBuilds {
+    private LostBuilds() {}
+
+    /** Returns whether {@code change} has lost enough builds for a verdict, once it has no dependencies. */
+    public static boolean hasReachedLimit(PendingChange change, QueueView queue) {
+        if (change.inconclusiveBuilds.size() < VerdictRules.MAX_LOST_BUILDS) {
+            return false;
+        }
+        List<Build> losses = listLosses(change, queue);
+        return losses.size() >= VerdictRules.MAX_LOST_BUILDS
+                && (queue.getRulesVersion() >= RulesVersion.V4
+                        || losses.stream()
+                                .map(loss -> loss.getSpec().job())
+                                .distinct()
+                                .anyMatch(job -> areEnoughWorkers(findWorkers(job, losses.stream()), job, queue)));
+    }
+
+    @Internal
+    public static boolean isAttributable(Build build) {
+        BuildCompletion completion = build.getRecord().completion();
+        return completion != null
+                && completion.report().result() == BuildResult.LOST
+                && completion.attributable()
+                && build.isEligibleForLanding();
+    }
+
+    /** From rules version 4 on, omits the losses that were funded before a pass, or before a failure on a working worker. */
+    static List<Build> listLosses(PendingChange change, QueueView queue) {
+        List<Build> losses = change.inconclusiveBuilds.stream()
+                .filter(LostBuilds::isAttributable)
+                .toList();
+        if (queue.getRulesVersion() < RulesVersion.V4 || losses.isEmpty()) {
+            return losses;
+        }
+        long lastResultId = change.conclusiveBuilds.stream()
+                .filter(build -> build.isEligibleForLanding()
+                        && (build.getRecord().result() == BuildResult.PASSED
+                                || isWorking(build.getSpec(), losses.get(0).getId(), queue.getAttribution())))
+                .mapToLong(build -> build.getId().value())
+                .max()
+                .orElse(0);
+        return losses.stream()
+                .filter(loss -> loss.getId().value() > lastResultId)
+                .toList();
+    }
+
+    /** Counts the {@code losses}, in order of completion, that did not overlap. One incident loses all builds that run. */
+    static int countConsecutiveLosses(List<Build> losses) {
+        int count = 0;
+        long endMs = Long.MIN_VALUE;
+        for (Build loss : losses) {
+            if (loss.getSpec().fundedAtMs() >= endMs) {
+                count++;
+                endMs = loss.getSpec().fundedAtMs() + loss.getRecord().getDurationMs();
+            }
+        }
+        return count;
+    }
+
+    /** Only the workers of {@code job} count, because no other worker can lose it. */
+    static boolean areEnoughWorkers(Set<String> workerNames, @Nullable String job, QueueView queue) {
+        SlotLedger ledger = queue.getLedger();
+        long workerCount = ledger.getSessions().stream()
+                .filter(session -> ledger.acceptsJob(session, job))
+                .map(WorkerSession::workerName)
+                .distinct()
+                .count();
+        int minCount = queue.getRulesVersion() >= RulesVersion.V4 ? 1 : 2;
+        return workerNames.size() >= Math.max(minCount, Math.min(VerdictRules.MAX_LOST_BUILDS, workerCount));
+    }
+
+    /** Returns the workers on which {@code job} of {@code change} was lost or has failed. A failing worker cannot lose it. */
+    static Set<String> findTriedWorkers(PendingChange change, @Nullable String job) {
+        return findWorkers(
+                job,
+                change.getBuilds().stream()
+                        .filter(build -> isAttributable(build) || BuildFailure.hasFailedCommand(build)));
+    }
+
+    private static Set<String> findWorkers(@Nullable String job, Stream<Build> builds) {
+        return builds.map(Build::getSpec)
+                .filter(build -> Objects.equals(build.job(), job))
+                .map(BuildSpec::workerName)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns whether a failure on the worker of {@code build} can confirm a verdict. A restart forgets its passes, but not its checks. */
+    private static boolean isWorking(BuildSpec build, BuildId firstLoss, AttributionView attribution) {
+        return build.session().isJobSession()
+                || attribution.getLastPassedBuild(build.getWorkerKey()).isAfter(firstLoss)
+                || attribution.getPassedChecks().stream()
+                        .anyMatch(check -> check.workerName().equals(build.workerName())
+                                && check.build().isAfter(firstLoss));
+    }
+}

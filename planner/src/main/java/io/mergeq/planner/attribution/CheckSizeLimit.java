@@ -1,0 +1,60 @@
+package io.mergeq.planner.attribution;
+
+import io.mergeq.core.attribution.AttributionView;
+import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildResult;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The number of targets that one check may have. A union of targets can exceed the build timeout although each of them passes,
+ * so such a check halves the limit. A check that passes in less than half of that time raises it again.
+ */
+final class CheckSizeLimit implements Monitor {
+    /** Bounds the size of a command. */
+    static final int MAX_TARGET_COUNT = 10_000;
+
+    /** A check that ends without a result after this many build durations may have met a timeout outside the worker. */
+    private static final int LONG_CHECK_BUILD_DURATIONS = 2;
+
+    private final AttributionView attribution;
+    private int targetCount = MAX_TARGET_COUNT;
+    private long timeoutMs;
+
+    CheckSizeLimit(AttributionView attribution) {
+        this.attribution = attribution;
+    }
+
+    int getTargetCount() {
+        return targetCount;
+    }
+
+    @Override
+    public void observeResult(Build build, @Nullable BuildFailure failure) {
+        if (build.getKind() != BuildKind.MAINLINE_CHECK) {
+            return;
+        }
+        BuildRecord record = build.getRecord();
+        List<String> targets = build.getHead().getSpec().targets();
+        if (record.result() == BuildResult.PASSED) {
+            if (2 * record.getDurationMs() < timeoutMs) {
+                targetCount = Math.min(MAX_TARGET_COUNT, Math.max(targetCount, 2 * targets.size()));
+            }
+        } else if (targets.size() > 1 && record.failedTargets().isEmpty() && mayHaveTimedOut(record, targets)) {
+            targetCount = Math.min(targetCount, targets.size() / 2);
+            timeoutMs = record.getDurationMs();
+        }
+    }
+
+    private boolean mayHaveTimedOut(BuildRecord check, List<String> targets) {
+        long meanDurationMs = attribution.getMeanPassDurationMs();
+        return check.isTimeout()
+                || (check.cancelReason() == null
+                        && meanDurationMs > 0
+                        && check.getDurationMs() > LONG_CHECK_BUILD_DURATIONS * meanDurationMs
+                        && (check.result() == BuildResult.LOST || attribution.hasMainlineFaultOn(targets)));
+    }
+}

@@ -1,0 +1,154 @@
+package io.mergeq.planner.attribution;
+
+import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.attribution.AttributionCheck;
+import io.mergeq.core.attribution.AttributionView;
+import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.JobLedger;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.HoldHistory;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.VerdictRules;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Returns held changes to the queue, with a backoff. The event that ends a hold may need the held change itself, which may be the
+ * fix of the mainline or the prerequisite of that fix. Only the holds that suspects cause end by themselves.
+ */
+final class HoldRetries implements Monitor {
+    private static final long MIN_REVIEW_INTERVAL_MS = 1_000;
+    private static final long MIN_DELAY_MS = 10_000;
+    private static final long MAX_DELAY_MS = 3_600_000;
+    private static final int FIRST_DELAY_BUILD_DURATIONS = 2;
+    private static final int BACKOFF_FACTOR = 4;
+
+    /** The time in which an operator can undo a force-push. A change that still does not merge then fails. */
+    private static final long REWRITE_CONFLICT_DELAY_MS = 24 * 3_600_000;
+
+    /** The retried changes on broken targets become dependencies of a fix that arrives meanwhile, and delay it. */
+    private static final int MAX_CONCURRENT_RETRIES = 4;
+
+    private final QueueView queue;
+    private final AttributionView attribution;
+    private final CheckFunder checks;
+    private long reviewedAtMs = Long.MIN_VALUE;
+    private long nextRetryAtMs = Long.MIN_VALUE;
+
+    HoldRetries(QueueView queue, CheckFunder checks) {
+        this.queue = queue;
+        this.attribution = queue.getAttribution();
+        this.checks = checks;
+    }
+
+    @Override
+    public void observeResult(Build build, @Nullable BuildFailure failure) {
+        nextRetryAtMs = Long.MIN_VALUE;
+    }
+
+    @Override
+    public void observeEvent(QueueEvent event) {
+        nextRetryAtMs = Long.MIN_VALUE;
+    }
+
+    @Override
+    public void proposeCommands(Round round) {
+        if (queue.getRulesVersion() < RulesVersion.V4
+                || !round.isDue(Math.max(nextRetryAtMs, reviewedAtMs + MIN_REVIEW_INTERVAL_MS))) {
+            return;
+        }
+        nextRetryAtMs = Long.MAX_VALUE;
+        List<PendingChange> heldChanges = queue.getMainline().getHeldChanges();
+        if (heldChanges.stream().allMatch(HoldRetries::isHeldForOtherChange)) {
+            return;
+        }
+        reviewedAtMs = round.nowMs;
+        if (queue.getLedger().getBudget() == 0
+                || queue.getLedger().isFundingPaused()
+                || queue.getLedger().streamActiveSessions().findAny().isEmpty()) {
+            return;
+        }
+        List<PendingChange> dueChanges = new ArrayList<>();
+        for (PendingChange change : heldChanges) {
+            long retryAtMs = computeRetryAtMs(change);
+            if (retryAtMs <= round.nowMs) {
+                dueChanges.add(change);
+            } else {
+                nextRetryAtMs = Math.min(nextRetryAtMs, retryAtMs);
+            }
+        }
+        dueChanges.stream()
+                .sorted(Comparator.comparingInt((PendingChange change) ->
+                                change.getHoldHistory().retryCount())
+                        .thenComparing(PendingChange.ACCEPTANCE_ORDER))
+                .limit(dueChanges.isEmpty() ? 0 : Math.max(0, MAX_CONCURRENT_RETRIES - countRunningRetries()))
+                .sorted(PendingChange.ACCEPTANCE_ORDER)
+                .forEachOrdered(change -> round.commands.add(new AttributionCommand.RetryHeldChange(change.getId())));
+        if (!round.commands.isEmpty()) {
+            nextRetryAtMs = Long.MIN_VALUE;
+        }
+        round.isDue(nextRetryAtMs);
+    }
+
+    private static boolean isHeldForOtherChange(PendingChange change) {
+        HoldReason reason = Objects.requireNonNull(change.getHoldReason());
+        return reason.isCausedBySuspect() || reason == HoldReason.PARENT_HELD;
+    }
+
+    private long computeRetryAtMs(PendingChange change) {
+        ChangeId parentId = change.getSpec().parent();
+        PendingChange parent = parentId == null ? null : queue.findUndecidedChange(parentId);
+        if (parent != null && parent.getHoldReason() != null) {
+            return Long.MAX_VALUE;
+        }
+        HoldHistory history = change.getHoldHistory();
+        long firstDelayMs = Math.max(MIN_DELAY_MS, FIRST_DELAY_BUILD_DURATIONS * attribution.getMeanPassDurationMs());
+        long retryAtMs = history.heldAtMs()
+                + (long) Math.min(
+                        (double) Math.max(MAX_DELAY_MS, firstDelayMs),
+                        firstDelayMs * Math.pow(BACKOFF_FACTOR, history.retryCount()));
+        return switch (Objects.requireNonNull(change.getHoldReason())) {
+            case MAINLINE_BROKEN -> hasFailedOnlyOnRepairedTargets(change) ? history.heldAtMs() : retryAtMs;
+            case PREREQUISITE_HELD -> attribution.getMainlineFault() != null ? retryAtMs : Long.MAX_VALUE;
+            case MAINLINE_REWRITTEN, MAINLINE_UNVERIFIED -> isAwaitingPushCheck() ? Long.MAX_VALUE : retryAtMs;
+            case REWRITE_CONFLICT -> history.heldAtMs() + REWRITE_CONFLICT_DELAY_MS;
+            case SUSPECTED, PARENT_HELD, GRAPH_EXTENDED -> Long.MAX_VALUE;
+        };
+    }
+
+    /** Such a change may be the fix of the targets that are still broken. One that lost builds says nothing about them. */
+    private boolean hasFailedOnlyOnRepairedTargets(PendingChange change) {
+        List<BuildFailure> failures = change.getBuilds().stream()
+                .filter(build -> BuildFailure.hasFailedCommand(build)
+                        || build.getRecord().result() == BuildResult.LOST)
+                .map(BuildFailure::of)
+                .toList();
+        return !failures.isEmpty()
+                && failures.stream().noneMatch(failure -> attribution.hasBreakageOn(failure.getTargets()));
+    }
+
+    /** A check takes the next free slot, unless its targets are broken or it cannot run. */
+    private boolean isAwaitingPushCheck() {
+        return !checks.listRunningChecks(AttributionCheck.Purpose.DIRECT_PUSH).isEmpty()
+                || (attribution.getMainlineFault() == null && queue.getLedger().getFreeSlotCount() == 0);
+    }
+
+    private long countRunningRetries() {
+        JobLedger jobs = queue.getLedger().getJobs();
+        return queue.getPendingChanges().stream()
+                .filter(change -> change.getHoldHistory().retryCount() > 0
+                        && attribution.hasBreakageOn(change.getSpec().targets())
+                        && VerdictRules.findEligiblePass(change) == null
+                        && jobs.selectJobs(change.getSpec().targets()).stream().allMatch(jobs::hasWorker))
+                .count();
+    }
+}
