@@ -1,5 +1,6 @@
 package io.mergeq.codehost;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +13,13 @@ public record BranchRules(int approvalCount, List<RequiredCheck> requiredChecks)
     /**
      * The latest approval or request for changes of a reviewer whom the host counts.
      *
-     * @param baseBranch the branch that the pull request targeted at {@code time}; empty if unknown
+     * @param baseBranch the branch that the pull request targeted at {@code time}; empty if unknown, or if that name may since
+     *     have passed to another branch
      * @param time on the clock of {@link PullRequest.HeadHistory}
+     * @param submittedAt on the host's wall clock
      */
-    public record Review(String user, boolean approved, String commit, String baseBranch, long time) {
+    public record Review(
+            String user, boolean approved, String commit, String baseBranch, long time, Instant submittedAt) {
         public boolean approvesCommit(String headCommit) {
             return approved && commit.equals(headCommit);
         }

@@ -1,6 +1,7 @@
 package io.mergeq.codehost;
 
 import io.mergeq.config.Token;
+import io.mergeq.git.CommitFiles;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -33,10 +34,12 @@ public interface CodeHost extends MergeLookup {
      * How a branch of a landed pull request is still used.
      *
      * @param childNumbers the open pull requests that target it; none if it is protected or has moved since
-     * @param deletable whether the host's merge button would delete it
+     * @param deletable whether the host's merge button would delete it; it may be false while the pull request is open
+     * @param moved whether it is unprotected, and has commits that did not land
      */
-    record BranchUsage(List<Long> childNumbers, boolean deletable) {
-        public static final BranchUsage NONE = new BranchUsage(List.of(), false);
+    record BranchUsage(List<Long> childNumbers, boolean deletable, boolean moved) {
+        public static final BranchUsage NONE = new BranchUsage(List.of(), false, false);
+        public static final BranchUsage MOVED = new BranchUsage(List.of(), false, true);
     }
 
     ReadLimits getReadLimits();
@@ -95,7 +98,13 @@ public interface CodeHost extends MergeLookup {
     /** Reads the use of {@code branch}, which is the head branch of the landed {@code pullRequest}. */
     BranchUsage readBranchUsage(PullRequest pullRequest, String branch);
 
-    void deleteBranch(String branch);
+    /** Deletes {@code branch} atomically if it is at {@code commit}. Returns false unless the API confirms that; git must then decide. */
+    default boolean tryDeleteBranch(String branch, String commit) {
+        return false;
+    }
+
+    /** Copies those of {@code objects} that the repository lacks from the fork of pull request {@code number}, or says why it cannot. */
+    Optional<String> copyLfsObjects(long number, List<CommitFiles.LfsObject> objects);
 
     /** Throws unless the credentials can read pull requests. */
     void requireReadAccess();

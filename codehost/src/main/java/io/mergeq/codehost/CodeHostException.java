@@ -20,6 +20,11 @@ public final class CodeHostException extends RuntimeException {
         return httpStatus;
     }
 
+    /** Returns whether the host understood the request and declined it, so that a repetition is declined too. */
+    public boolean isRefusal() {
+        return httpStatus / 100 == 4 && httpStatus != 401 && httpStatus != 408 && httpStatus != 429;
+    }
+
     /** Returns whether the host gave no answer, or one that a repetition may change. */
     public boolean isTransient() {
         return httpStatus == 0 || httpStatus == 429 || httpStatus > 500;

@@ -26,12 +26,13 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests that share one rate limit. After the host has reported that limit, requests fail without being sent until
- * the time that it named. Nothing is retried, and only redirects within the host are followed, as for a renamed repository. Thread-safe.
+ * the time that it named. Only a request with an invalidated token is repeated, and only redirects within the host are followed, as for a renamed repository. Thread-safe.
  */
 public final class JsonClient {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
@@ -48,11 +49,18 @@ public final class JsonClient {
 
     private final String baseUrl;
     private final Supplier<String> bearerToken;
+    private final Predicate<String> tokenInvalidator;
     private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS, true);
     private final AtomicLong blockedUntilMs = new AtomicLong();
     private volatile Instant latestResponseTime = Instant.EPOCH;
 
     public JsonClient(String baseUrl, Supplier<String> bearerToken) {
+        this(baseUrl, bearerToken, token -> false);
+    }
+
+    /** {@code tokenInvalidator} receives a token that got status 401, and returns whether {@code bearerToken} replaces it. */
+    public JsonClient(String baseUrl, Supplier<String> bearerToken, Predicate<String> tokenInvalidator) {
+        this.tokenInvalidator = tokenInvalidator;
         this.baseUrl = baseUrl;
         this.bearerToken = bearerToken;
     }
@@ -69,6 +77,11 @@ public final class JsonClient {
 
     public JsonNode getJson(String path) {
         return sendJson("GET", path, null);
+    }
+
+    /** Reads the array at {@code path}, which has no pages. */
+    public List<JsonNode> listElements(String path) {
+        return parseArray(sendRequest("GET", path, null), "");
     }
 
     /** Like {@link #getJson}, but returns empty for status 404. */
@@ -95,8 +108,8 @@ public final class JsonClient {
         List<JsonNode> elements = new ArrayList<>();
         for (long page = 1; ; page++) {
             HttpResponse<String> response = sendRequest("GET", path + "&page=" + page, null);
-            JsonNode array = parseBody(response).at(pointer);
-            array.forEach(elements::add);
+            List<JsonNode> array = parseArray(response, pointer);
+            elements.addAll(array);
             // Gitea removes the elements that the caller may not see after it has selected a page.
             if (array.size() < pageSize
                     && page * pageSize
@@ -125,7 +138,11 @@ public final class JsonClient {
     private HttpResponse<String> sendRequest(String method, String path, @Nullable Object body) {
         URI url = URI.create(baseUrl + path);
         for (int count = 0; ; count++) {
-            HttpResponse<String> response = sendOnce(method, url, body);
+            String token = bearerToken.get();
+            HttpResponse<String> response = sendOnce(method, url, body, token);
+            if (response.statusCode() == 401 && tokenInvalidator.test(token)) {
+                response = sendOnce(method, url, body, bearerToken.get());
+            }
             URI target =
                     response.headers().firstValue("Location").map(url::resolve).orElse(url);
             if (!REDIRECT_STATUSES.contains(response.statusCode())
@@ -137,13 +154,13 @@ public final class JsonClient {
         }
     }
 
-    private HttpResponse<String> sendOnce(String method, URI url, @Nullable Object body) {
+    private HttpResponse<String> sendOnce(String method, URI url, @Nullable Object body, String token) {
         if (System.currentTimeMillis() < blockedUntilMs.get()) {
             throw new CodeHostException("the rate limit of " + baseUrl + " is exhausted until "
                     + Instant.ofEpochMilli(blockedUntilMs.get()));
         }
         HttpRequest request = HttpRequest.newBuilder(url)
-                .header("Authorization", "Bearer " + bearerToken.get())
+                .header("Authorization", "Bearer " + token)
                 .header("Accept", "application/json")
                 .header("Content-Type", "application/json")
                 .header("User-Agent", "mergeq")
@@ -155,24 +172,30 @@ public final class JsonClient {
                                         Json.MAPPER.valueToTree(body).toString()))
                 .build();
         requestPermits.acquireUninterruptibly();
-        // The timeout of an HttpRequest would not cover the response body.
-        Future<HttpResponse<String>> pendingResponse = HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString());
         try {
-            HttpResponse<String> response = pendingResponse.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            HttpResponse<String> response = awaitResponse(
+                    HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString()), describeRequest(request), TIMEOUT);
             findRateLimitDelayS(response).ifPresent(this::blockRequests);
             response.headers().firstValue("Date").ifPresent(this::recordResponseTime);
             return response;
+        } finally {
+            requestPermits.release();
+        }
+    }
+
+    /** The timeout of an {@link HttpRequest} would not cover the response body. */
+    static <T> T awaitResponse(Future<T> response, String description, Duration timeout) {
+        try {
+            return response.get(timeout.toSeconds(), TimeUnit.SECONDS);
         } catch (ExecutionException e) {
-            throw new CodeHostException(describeRequest(request) + " failed: " + e.getCause());
+            throw new CodeHostException(description + " failed: " + e.getCause());
         } catch (TimeoutException e) {
-            throw new CodeHostException(
-                    describeRequest(request) + " exceeded its timeout of " + TIMEOUT.toSeconds() + " s");
+            throw new CodeHostException(description + " exceeded its timeout of " + timeout.toSeconds() + " s");
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new CodeHostException(describeRequest(request) + " was interrupted");
+            throw new CodeHostException(description + " was interrupted");
         } finally {
-            pendingResponse.cancel(true);
-            requestPermits.release();
+            response.cancel(true);
         }
     }
 
@@ -208,13 +231,30 @@ public final class JsonClient {
                     describeRequest(response.request()) + " returned status " + response.statusCode() + ": "
                             + Ascii.truncate(
                                     response.body().replaceAll("\\s+", " ").strip(), MAX_ERROR_LENGTH, "..."),
-                    response.statusCode());
+                    response.statusCode() == 403
+                                    && findRateLimitDelayS(response).isPresent()
+                            ? 429
+                            : response.statusCode());
+        }
+        if (response.body().isBlank()
+                && response.statusCode() != 204
+                && response.request().method().equals("GET")) {
+            throw new CodeHostException(describeRequest(response.request()) + " returned no body");
         }
         try {
             return Json.MAPPER.readTree(response.body());
         } catch (JsonProcessingException e) {
             throw new CodeHostException(describeRequest(response.request()) + " returned a body that is not JSON");
         }
+    }
+
+    /** Gitea encodes some empty arrays as null. Any other value must not pass for an empty list of rules, reviews or checks. */
+    private static List<JsonNode> parseArray(HttpResponse<String> response, String pointer) {
+        JsonNode array = parseBody(response).at(pointer);
+        if (!array.isArray() && !array.isNull()) {
+            throw new CodeHostException(describeRequest(response.request()) + " returned no array");
+        }
+        return Json.streamElements(array).toList();
     }
 
     private static String describeRequest(HttpRequest request) {

@@ -1,6 +1,8 @@
 package io.mergeq.codehost;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -49,18 +51,25 @@ public record PullRequest(
      * The reviews of a pull request, and a function that describes what is missing if only some of them count.
      *
      * @param needsNewVersion whether only a change of the pull request's version or of the settings can make it qualify
+     * @param codeOwners null unless code owners must approve
      */
     public record Requirements(
             List<BranchRules.Review> reviews,
             Function<List<BranchRules.Review>, Optional<String>> evaluator,
-            boolean needsNewVersion) {
+            boolean needsNewVersion,
+            @Nullable OwnerMatcher codeOwners) {
         public static final Requirements NOT_READ =
                 new Requirements(List.of(), reviews -> Optional.of("its reviews were not read"));
 
         public Requirements(
                 List<BranchRules.Review> reviews, Function<List<BranchRules.Review>, Optional<String>> evaluator) {
-            this(reviews, evaluator, false);
+            this(reviews, evaluator, false, null);
         }
+    }
+
+    /** Decides whether {@code approvals}, which are of the head commit, include that of {@code owner}, an entry of CODEOWNERS. */
+    public interface OwnerMatcher {
+        boolean hasApproved(String owner, List<BranchRules.Review> approvals);
     }
 
     /**
@@ -69,8 +78,14 @@ public record PullRequest(
      * @param rewriteTime the latest event at which the branch may have lost commits, such as a force-push; 0 if none
      * @param startTime after this, every such event is on record, and there is none; at least {@code rewriteTime}
      * @param endTime when the pull request was closed, which ends the record; {@link Long#MAX_VALUE} while it is open, and 0 while the record lacks the latest push
+     * @param commitsByTime the commits at which the branch is known to have been; it may omit any
      */
-    public record HeadHistory(long rewriteTime, long startTime, long endTime) {}
+    public record HeadHistory(
+            long rewriteTime, long startTime, long endTime, NavigableMap<Long, String> commitsByTime) {
+        public HeadHistory(long rewriteTime, long startTime, long endTime) {
+            this(rewriteTime, startTime, endTime, Collections.emptyNavigableMap());
+        }
+    }
 
     /** Returns a copy whose head is {@code commit}, which shows {@code commitStatus}. */
     public PullRequest withStatus(String commit, CommitStatus commitStatus) {
@@ -91,6 +106,27 @@ public record PullRequest(
                 history,
                 commitMessage,
                 commitStatus);
+    }
+
+    /** Returns a copy that is no longer open. */
+    public PullRequest toClosed() {
+        return new PullRequest(
+                number,
+                version,
+                url,
+                title,
+                author,
+                /* open= */ false,
+                draft,
+                base,
+                headBranch,
+                headCommit,
+                null,
+                null,
+                Requirements.NOT_READ,
+                history,
+                commitMessage,
+                status);
     }
 
     public boolean hasPendingStatus() {

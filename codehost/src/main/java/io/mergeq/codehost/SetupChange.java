@@ -45,8 +45,10 @@ public record SetupChange(
             repository.sendJson(method, path, body.isEmpty() ? null : body);
             return createResult(SetupRequirement.State.CONFIGURED, null);
         } catch (CodeHostException e) {
-            // GitHub answers 422 for a ref that does not exist.
-            return e.getHttpStatus() == 404 || (e.getHttpStatus() == 422 && path.startsWith("/git/refs/"))
+            // GitHub answers 422 for a ref that does not exist, but also for one that a rule protects.
+            return e.getHttpStatus() == 404
+                            || (e.getHttpStatus() == 422
+                                    && String.valueOf(e.getMessage()).contains("Reference does not exist"))
                     ? createResult(SetupRequirement.State.OK, null)
                     : createResult(SetupRequirement.State.UNKNOWN, e.getMessage());
         }
@@ -56,7 +58,8 @@ public record SetupChange(
         if (expectedFields.isEmpty()) {
             return List.of();
         }
-        JsonNode resource = repository.getJson(path);
+        // A collaborator's permission is written and read at different paths.
+        JsonNode resource = repository.getJson(path.startsWith("/collaborators/") ? path + "/permission" : path);
         return expectedFields
                 .propertyStream()
                 .filter(field -> !Stream.of(field.getValue(), body.path(field.getKey()))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.codehost.BranchRules.Check;
 import io.mergeq.codehost.BranchRules.Review;
 import io.mergeq.codehost.CommitStatus.State;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -13,19 +14,26 @@ class BranchRulesTest {
     @Test
     void onlyApprovalsOfTheHeadByDistinctUsersCount() {
         BranchRules rules = new BranchRules(2, List.of());
-        Review first = new Review("ada", true, "head", "main", 1);
+        Review first = new Review("ada", true, "head", "main", 1, Instant.EPOCH);
         assertThat(rules.findUnmetRequirement(
-                        "head", false, List.of(first, first, new Review("raj", true, "old", "main", 1)), List.of()))
+                        "head",
+                        false,
+                        List.of(first, first, new Review("raj", true, "old", "main", 1, Instant.EPOCH)),
+                        List.of()))
                 .contains("1 of 2");
         assertThat(rules.findUnmetRequirement(
-                        "head", false, List.of(first, new Review("raj", true, "head", "main", 1)), List.of()))
+                        "head",
+                        false,
+                        List.of(first, new Review("raj", true, "head", "main", 1, Instant.EPOCH)),
+                        List.of()))
                 .isNull();
     }
 
     @Test
     void requestForChangesOutlastsAPush() {
-        List<Review> reviews =
-                List.of(new Review("ada", true, "head", "main", 1), new Review("raj", false, "old", "main", 1));
+        List<Review> reviews = List.of(
+                new Review("ada", true, "head", "main", 1, Instant.EPOCH),
+                new Review("raj", false, "old", "main", 1, Instant.EPOCH));
         assertThat(new BranchRules(1, List.of()).findUnmetRequirement("head", false, reviews, List.of()))
                 .isEqualTo("raj has requested changes");
     }

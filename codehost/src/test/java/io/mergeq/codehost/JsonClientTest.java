@@ -14,6 +14,9 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonClientTest {
     private final AtomicInteger requestCount = new AtomicInteger();
@@ -62,6 +65,24 @@ class JsonClientTest {
         assertThatThrownBy(() -> client.findJson("/"))
                 .isInstanceOf(CodeHostException.class)
                 .hasMessageContaining("not JSON");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "{}", "true"})
+    void responseWithoutAnArrayIsNoEmptyList(String body) throws IOException {
+        JsonClient client = startServer(200, Map.of(), body);
+        assertThatThrownBy(() -> client.listPages("/?limit=2", 2, "")).isInstanceOf(CodeHostException.class);
+        assertThatThrownBy(() -> client.listElements("/")).isInstanceOf(CodeHostException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Reference does not exist, OK", "Cannot delete this branch, UNKNOWN"})
+    void refusedDeletionOfARefIsNotTakenForItsAbsence(String message, SetupRequirement.State expectedState)
+            throws IOException {
+        assertThat(SetupChange.forCreation("the fence", "/git/refs/heads/fence")
+                        .undoChange(startServer(422, Map.of(), message))
+                        .state())
+                .isEqualTo(expectedState);
     }
 
     private JsonClient startServer(int status, Map<String, String> headers, String body) throws IOException {

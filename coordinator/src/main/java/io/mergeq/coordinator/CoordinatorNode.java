@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import io.mergeq.api.HealthProblem;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHosts;
+import io.mergeq.codehost.reconciler.PullRequestRepository;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.LauncherConfig;
@@ -30,7 +31,9 @@ import io.mergeq.coordinator.logs.BuildLogReader;
 import io.mergeq.coordinator.logs.ClusterLogStore;
 import io.mergeq.coordinator.pullrequests.DisconnectedCheck;
 import io.mergeq.coordinator.pullrequests.GitCredentialRefresher;
+import io.mergeq.coordinator.pullrequests.MirroredPullRequestRepository;
 import io.mergeq.coordinator.pullrequests.PullRequestService;
+import io.mergeq.coordinator.pullrequests.StaleChangeCanceller;
 import io.mergeq.coordinator.rpc.PeerClient;
 import io.mergeq.coordinator.rpc.PeerEndpoint;
 import io.mergeq.coordinator.rpc.WorkerAuthenticator;
@@ -196,8 +199,10 @@ public final class CoordinatorNode implements AutoCloseable {
             addCloseAction(LanderThread.start(service, lander)::close);
             return Optional.of(new RepositoryServices(branches, Optional.empty()));
         }
+        PullRequestRepository commits = new MirroredPullRequestRepository(service, mirror);
+        addCloseAction(StaleChangeCanceller.start(service, commits, codeHost.isPresent())::close);
         Optional<PullRequestService> pullRequests =
-                codeHost.map(host -> PullRequestService.start(config, host, service, branches, logs, health));
+                codeHost.map(host -> PullRequestService.start(config, host, service, branches, logs, commits, health));
         pullRequests.ifPresent(started -> addCloseAction(started::close));
         Lander lander = new Lander(
                 landingQueue,

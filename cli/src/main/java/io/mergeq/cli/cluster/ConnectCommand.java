@@ -89,14 +89,12 @@ public final class ConnectCommand implements Callable<Integer> {
                     .flatMap(RepositoryConfig::codeHost)
                     .filter(stored -> !stored.isShadow())
                     .isPresent();
-            return host
-                    .listSetupRequirements(
+            return SetupRequirement.evaluateAll(
+                    host.listSetupRequirements(
                             administratorToken,
-                            omitsWebhooks ? List.of() : listWebhookUrls(coordinator, codeHost.publicUrl()))
-                    .stream()
-                    .map(requirement ->
-                            requirement.evaluate(!checksOnly, change -> setup.addChange(codeHost, change, wasLive)))
-                    .toList();
+                            omitsWebhooks ? List.of() : listWebhookUrls(coordinator, codeHost.publicUrl())),
+                    !checksOnly,
+                    change -> setup.addChange(codeHost, change, wasLive));
         } catch (CodeHostException e) {
             throw createAccessError(codeHost.repository() + " on " + codeHost.url(), e);
         }
@@ -121,7 +119,7 @@ public final class ConnectCommand implements Callable<Integer> {
     }
 
     private String describeNextStep() {
-        return "The repository is not ready, and the cluster is unchanged."
+        return "The repository is not ready, and the cluster is unchanged. Branches are protected only once all else is satisfied."
                 + (administratorTokenFile.isEmpty()
                         ? " With --admin-token-file, this command can check and configure more of these settings."
                         : "");

@@ -35,8 +35,16 @@ final class GiteaApi {
     }
 
     List<JsonNode> listPages(String path, String pointer) {
+        return listPages(repository, path, pointer);
+    }
+
+    int getPageSize() {
+        return pageSize.get();
+    }
+
+    List<JsonNode> listPages(JsonClient client, String path, String pointer) {
         int limit = pageSize.get();
-        return repository.listPages(path + (path.contains("?") ? "&" : "?") + "limit=" + limit, limit, pointer);
+        return client.listPages(path + (path.contains("?") ? "&" : "?") + "limit=" + limit, limit, pointer);
     }
 
     String readUserName() {
@@ -45,6 +53,10 @@ final class GiteaApi {
 
     String readDefaultBranch() {
         return Json.requireValue(repository.getJson(""), "/default_branch").asText();
+    }
+
+    static boolean isProtected(JsonNode branch) {
+        return Json.requireValue(branch, "/protected").asBoolean();
     }
 
     static String formatBranchPath(String branch) {

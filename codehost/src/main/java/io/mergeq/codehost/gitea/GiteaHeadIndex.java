@@ -1,55 +1,100 @@
 package io.mergeq.codehost.gitea;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
+import io.mergeq.codehost.Json;
 import java.time.Instant;
-import java.time.OffsetDateTime;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
-/** Finds the open pull requests of a head branch. Gitea has no such filter, so this follows the updated ones. Thread-safe. */
+/**
+ * Finds the open pull requests of one repository by their head. Gitea has no such filter, so this follows the updated ones. A rename
+ * of a branch is no update, so the index only selects candidates, by name or by commit, and each is read again. Thread-safe.
+ */
 final class GiteaHeadIndex {
-    private static final int PAGE_SIZE = 10;
-
     private final GiteaApi api;
-    private final Map<Long, String> branchesByNumber = new HashMap<>();
-    private Instant indexedUntil = Instant.MIN;
+    private final String repositoryPath;
+    private final Map<Long, Head> headsByNumber = new HashMap<>();
 
-    GiteaHeadIndex(GiteaApi api) {
-        this.api = api;
+    /** On Gitea's clock. */
+    private Instant indexedUntil = Instant.EPOCH;
+
+    private record Head(long repositoryId, String branch, String commit, String version) {
+        static Head parsePull(JsonNode pull) {
+            return new Head(
+                    Json.requireValue(pull, "/head/repo_id").asLong(),
+                    pull.at("/head/ref").asText(),
+                    pull.at("/head/sha").asText(),
+                    pull.path("updated_at").asText());
+        }
     }
 
-    /** Returns whether {@code branch} is the head of an open pull request other than {@code number}. */
-    synchronized boolean hasOtherPullRequest(long number, String branch) {
+    GiteaHeadIndex(GiteaApi api, String repositoryName) {
+        this.api = api;
+        this.repositoryPath = "/repos/" + repositoryName;
+    }
+
+    /** Returns the open pull requests whose head is {@code branch}, which is at {@code commit} in repository {@code repositoryId}. */
+    synchronized List<Long> listPullRequests(long repositoryId, String branch, String commit) {
+        if (indexedUntil.equals(Instant.EPOCH)) {
+            readOpenPulls();
+        }
         readUpdates();
-        branchesByNumber.remove(number);
-        return branchesByNumber.entrySet().stream()
-                .filter(entry -> entry.getValue().equals(branch))
-                .anyMatch(entry -> api.repository
-                        .findJson("/pulls/" + entry.getKey())
-                        .filter(pull -> pull.path("state").asText().equals("open"))
-                        .isPresent());
+        List.copyOf(Maps.filterValues(
+                                headsByNumber,
+                                head -> head.branch().equals(branch)
+                                        || head.commit().equals(commit))
+                        .keySet())
+                .forEach(this::readPull);
+        return List.copyOf(Maps.filterValues(
+                        headsByNumber,
+                        head -> head.repositoryId() == repositoryId
+                                && head.branch().equals(branch))
+                .keySet());
+    }
+
+    /** An update moves the later elements toward the first page, so reading from the last page skips only updated ones. */
+    private void readOpenPulls() {
+        int count = Json.requireValue(api.server.getJson(repositoryPath), "/open_pr_counter")
+                .asInt();
+        Instant startTime = api.server.getLatestResponseTime();
+        String path = repositoryPath + "/pulls?state=open&sort=leastupdate&limit=" + api.getPageSize() + "&page=";
+        int lastPage = count / api.getPageSize() + 1;
+        while (!api.server.listElements(path + (lastPage + 1)).isEmpty()) {
+            lastPage++;
+        }
+        for (int page = lastPage; page > 0; page--) {
+            api.server.listElements(path + page).forEach(this::recordPull);
+        }
+        indexedUntil = startTime;
     }
 
     private void readUpdates() {
-        Instant latest = indexedUntil;
-        // The first scan omits the closed ones. Later scans need them, to remove their entries.
-        String path = "/pulls?sort=recentupdate&limit=" + PAGE_SIZE + "&state="
-                + (indexedUntil.equals(Instant.MIN) ? "open" : "all");
-        boolean complete = false;
-        for (int page = 1; !complete; page++) {
-            JsonNode pulls = api.repository.getJson(path + "&page=" + page);
-            complete = pulls.isEmpty();
-            for (JsonNode pull : pulls) {
-                Instant updatedAt =
-                        OffsetDateTime.parse(pull.path("updated_at").asText()).toInstant();
-                latest = updatedAt.isAfter(latest) ? updatedAt : latest;
-                complete |= updatedAt.isBefore(indexedUntil);
-                branchesByNumber.compute(
-                        pull.path("number").asLong(),
-                        (number, previous) ->
-                                pull.path("state").asText().equals("open") ? GiteaReader.findHeadBranch(pull) : null);
+        Instant startTime = api.server.getLatestResponseTime();
+        String path = repositoryPath + "/issues?type=pulls&state=all&since="
+                + indexedUntil.minus(GiteaLabelIndex.MAX_TRANSACTION_TIME);
+        for (JsonNode issue : api.listPages(api.server, path, "")) {
+            long number = issue.path("number").asLong();
+            Head head = headsByNumber.get(number);
+            if (issue.path("state").asText().equals("closed")) {
+                headsByNumber.remove(number);
+            } else if (head == null
+                    || !head.version().equals(issue.path("updated_at").asText())) {
+                readPull(number);
             }
         }
-        indexedUntil = latest;
+        indexedUntil = startTime;
+    }
+
+    private void readPull(long number) {
+        api.server
+                .findJson(repositoryPath + "/pulls/" + number)
+                .ifPresentOrElse(this::recordPull, () -> headsByNumber.remove(number));
+    }
+
+    private void recordPull(JsonNode pull) {
+        boolean open = Json.requireValue(pull, "/state").asText().equals("open");
+        headsByNumber.compute(pull.path("number").asLong(), (number, previous) -> open ? Head.parsePull(pull) : null);
     }
 }

@@ -6,6 +6,7 @@ import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Comments;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.JsonClient;
+import io.mergeq.codehost.LfsCopier;
 import io.mergeq.codehost.MergedPullRequest;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.RepositoryAccess;
@@ -15,6 +16,7 @@ import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CodeHostCredentials;
 import io.mergeq.config.LandingConfig;
 import io.mergeq.config.Token;
+import io.mergeq.git.CommitFiles;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +35,7 @@ public final class GiteaHost implements CodeHost {
     private final Token token;
     private final GiteaApi api;
     private final GiteaReader reader;
-    private final GiteaHeadIndex heads;
+    private final GiteaBranches branches;
     private final GiteaLabelIndex labels;
 
     public GiteaHost(CodeHostConfig config, LandingConfig landing) {
@@ -42,7 +44,7 @@ public final class GiteaHost implements CodeHost {
         this.token = ((CodeHostCredentials.AccessToken) config.credentials()).token();
         this.api = new GiteaApi(config, token);
         this.reader = new GiteaReader(api, config.label(), landing);
-        this.heads = new GiteaHeadIndex(api);
+        this.branches = new GiteaBranches(api);
         this.labels = new GiteaLabelIndex(api, config.label());
     }
 
@@ -140,7 +142,7 @@ public final class GiteaHost implements CodeHost {
     @Override
     public void addCommentOnce(long number, String key, String markdown) {
         String path = "/issues/" + number + "/comments";
-        if (!Comments.containsKey(api.repository.getJson(path), key)) {
+        if (!Comments.containsKey(api.repository.listElements(path), key)) {
             api.repository.sendJson("POST", path, Comments.createRequestBody(key, markdown));
         }
     }
@@ -148,7 +150,7 @@ public final class GiteaHost implements CodeHost {
     @Override
     public void removeLabel(long number) {
         String path = "/issues/" + number + "/labels";
-        for (JsonNode label : api.repository.getJson(path)) {
+        for (JsonNode label : api.repository.listElements(path)) {
             if (label.path("name").asText().equals(config.label())) {
                 api.repository.sendJson("DELETE", path + "/" + label.path("id").asLong(), null);
             }
@@ -199,27 +201,13 @@ public final class GiteaHost implements CodeHost {
 
     @Override
     public BranchUsage readBranchUsage(PullRequest pullRequest, String branch) {
-        List<Long> childNumbers =
-                api.listPages("/pulls?state=open&base_branch=" + JsonClient.encodeText(branch)).stream()
-                        .filter(child -> child.at("/base/ref").asText().equals(branch))
-                        .map(child -> child.path("number").asLong())
-                        .toList();
-        boolean deletes = reader.getRules().deletesBranches();
-        if (childNumbers.isEmpty() && !deletes) {
-            return BranchUsage.NONE;
-        }
-        return api.repository
-                .findJson(GiteaApi.formatBranchPath(branch))
-                .filter(json -> !json.path("protected").asBoolean()
-                        && json.at("/commit/id").asText().equals(pullRequest.headCommit()))
-                .map(json -> new BranchUsage(
-                        childNumbers, deletes && !heads.hasOtherPullRequest(pullRequest.number(), branch)))
-                .orElse(BranchUsage.NONE);
+        return branches.readUsage(pullRequest, branch, reader.getRules().deletesBranches());
     }
 
     @Override
-    public void deleteBranch(String branch) {
-        api.repository.sendJson("DELETE", GiteaApi.formatBranchPath(branch), null);
+    public Optional<String> copyLfsObjects(long number, List<CommitFiles.LfsObject> objects) {
+        return new LfsCopier(config, getGitCredentials())
+                .copyObjects(api.repository.getJson("/pulls/" + number), objects);
     }
 
     @Override

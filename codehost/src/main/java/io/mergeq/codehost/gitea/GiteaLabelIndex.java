@@ -17,7 +17,7 @@ final class GiteaLabelIndex {
     private static final Duration FULL_SCAN_INTERVAL = Duration.ofHours(1);
 
     /** Gitea takes the time of an update before it commits that transaction. */
-    private static final Duration MAX_TRANSACTION_TIME = Duration.ofSeconds(20);
+    static final Duration MAX_TRANSACTION_TIME = Duration.ofSeconds(20);
 
     private final GiteaApi api;
     private final String label;

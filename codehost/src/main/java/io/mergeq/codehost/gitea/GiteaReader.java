@@ -62,8 +62,9 @@ final class GiteaReader {
     Optional<PullRequest> readPullRequest(long number) {
         Optional<JsonNode> pull = api.repository.findJson("/pulls/" + number);
         if (pull.isEmpty()) {
-            // This throws if status 404 came from a proxy or from a loss of access, which must not cancel a change.
+            // Status 404 can come from a proxy or from a loss of access, which must not cancel a change.
             api.readDefaultBranch();
+            pull = api.repository.findJson("/pulls/" + number);
         }
         return pull.map(json -> readDetails(number, json));
     }
@@ -81,8 +82,8 @@ final class GiteaReader {
                 : startRead(() -> api.listPages("/commits/" + headCommit + "/status", "/statuses"));
         Supplier<GiteaTimeline> timeline = Suppliers.memoize(() -> GiteaTimeline.readTimeline(api, number));
         boolean labelled = open && Json.containsName(pull.path("labels"), label);
-        // The reviews are read before the timeline, so that it holds their events.
-        List<JsonNode> reviews = labelled ? api.listPages("/pulls/" + number + "/reviews") : List.of();
+
+        List<JsonNode> reviews = labelled ? readReviews(number, timeline) : List.of();
         PullRequest.LabelEvent labelEvent = null;
         PullRequest.Requirements requirements = PullRequest.Requirements.NOT_READ;
         if (labelled) {
@@ -92,7 +93,8 @@ final class GiteaReader {
                             event.path("id").asText(),
                             event.at("/user/login").asText(),
                             writers.canWrite(pull, timeline.get(), event)))
-                    .orElse(null);
+                    // An imported pull request has labels without events.
+                    .orElse(new PullRequest.LabelEvent("", "an unknown user", /* userCanWrite= */ false));
             requirements = readRequirements(pull, timeline.get(), reviews, statuses.get());
         }
         return new PullRequest(
@@ -121,6 +123,13 @@ final class GiteaReader {
                         .orElse(null));
     }
 
+    /** Reads the reviews before {@code timeline}, so that it holds their events. An empty list must agree with it. */
+    private List<JsonNode> readReviews(long number, Supplier<GiteaTimeline> timeline) {
+        String path = "/pulls/" + number + "/reviews";
+        List<JsonNode> reviews = api.listPages(path);
+        return reviews.isEmpty() && timeline.get().hasEverHadReview() ? api.listPages(path) : reviews;
+    }
+
     private PullRequest.@Nullable UrgentLabel findUrgentLabel(JsonNode pull, GiteaTimeline timeline) {
         String name = CodeHostConfig.formatUrgentLabel(label);
         return timeline.findLabelEvent(name)
@@ -141,7 +150,7 @@ final class GiteaReader {
         boolean isProtected = name.equals(getDefaultBranch())
                 || api.repository
                         .findJson(GiteaApi.formatBranchPath(name))
-                        .map(branch -> branch.path("protected").asBoolean())
+                        .map(GiteaApi::isProtected)
                         .orElse(false);
         return new PullRequest.BaseBranch(name, base.path("sha").asText(), isProtected);
     }
@@ -150,6 +159,12 @@ final class GiteaReader {
             JsonNode pull, GiteaTimeline timeline, List<JsonNode> reviewNodes, List<JsonNode> statuses) {
         GiteaRules protection = rules.get();
         List<String> obstacles = new ArrayList<>(listOpenDependencies(pull, timeline));
+        // Gitea closes the pull request only some time after the deletion. A head from refs/for/BRANCH has no label.
+        if (pull.at("/head/ref").asText().startsWith("refs/")
+                && !pull.at("/head/label").asText().isEmpty()
+                && pull.at("/head/repo").isObject()) {
+            obstacles.add("its branch was deleted");
+        }
         List<BranchRules.Review> reviews = new ArrayList<>();
         for (JsonNode review : reviewNodes) {
             // Only the latest review of a user is official. The field "stale" lags a push, so commits are compared.
@@ -164,12 +179,20 @@ final class GiteaReader {
             String baseBranch = time == 0
                     ? ""
                     : timeline.findBaseBranch(time, pull.at("/base/ref").asText());
+            if (!baseBranch.equals(protection.defaultBranch()) && timeline.hasReplacedBase(time, botName.get())) {
+                baseBranch = "";
+            }
             // A review against another branch is official by that branch's rule.
             boolean approved = state.equals("APPROVED")
                     && (protection.isKnownApprover(reviewer) || baseBranch.equals(protection.defaultBranch()));
             if (approved || state.equals("REQUEST_CHANGES")) {
                 reviews.add(new BranchRules.Review(
-                        reviewer, approved, review.path("commit_id").asText(), baseBranch, time));
+                        reviewer,
+                        approved,
+                        review.path("commit_id").asText(),
+                        baseBranch,
+                        time,
+                        timeline.findWallTime(time)));
             } else if (state.equals("REQUEST_REVIEW") && protection.blocksOnReviewRequests()) {
                 obstacles.add("the requested review by " + reviewer + " is missing");
             }
@@ -186,14 +209,21 @@ final class GiteaReader {
                         .findFirst()
                         .or(() -> Optional.ofNullable(
                                 protection.rules().findUnmetRequirement(headCommit, fromFork, counted, checks))),
-                protection.rules().describeMissingApprovals(headCommit, fromFork, reviews) != null);
+                protection.rules().describeMissingApprovals(headCommit, fromFork, reviews) != null,
+                /* codeOwners= */ null);
     }
 
     private List<String> listOpenDependencies(JsonNode pull, GiteaTimeline timeline) {
-        if (!timeline.hasEverHadDependency() || !rules.get().usesDependencies()) {
+        Optional<Boolean> enabled = rules.get().usesDependencies();
+        if (!timeline.hasEverHadDependency() || !enabled.orElse(true)) {
             return List.of();
         }
-        return api.listPages("/issues/" + pull.path("number").asLong() + "/dependencies").stream()
+        String path = "/issues/" + pull.path("number").asLong() + "/dependencies";
+        // Only status 404 of this route shows that the server's default disables dependencies.
+        if (enabled.isEmpty() && api.repository.findJson(path + "?limit=1").isEmpty()) {
+            return List.of();
+        }
+        return api.listPages(path).stream()
                 .filter(issue -> !issue.path("state").asText().equals("closed"))
                 .map(issue ->
                         "it depends on " + issue.at("/repository/full_name").asText() + "#"

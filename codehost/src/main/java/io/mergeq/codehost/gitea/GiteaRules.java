@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param blocksOnReviewRequests whether an unanswered request for an official review prevents a merge
  * @param approvers the users on the allowlist for approvals; null if every writer may approve
- * @param usesDependencies whether an open dependency prevents a merge
+ * @param usesDependencies whether an open dependency prevents a merge; empty if the repository has no issue tracker of its
+ *     own, and the server's default applies
  * @param deletesBranches whether the merge button deletes the head branch by default
  */
 record GiteaRules(
@@ -31,7 +33,7 @@ record GiteaRules(
         BranchRules rules,
         boolean blocksOnReviewRequests,
         @Nullable List<String> approvers,
-        boolean usesDependencies,
+        Optional<Boolean> usesDependencies,
         boolean deletesBranches,
         List<String> unsupportedRules) {
     /**
@@ -48,7 +50,7 @@ record GiteaRules(
         String name = Json.requireValue(repository, "/default_branch").asText();
         JsonNode branch = api.repository.getJson(GiteaApi.formatBranchPath(name));
         List<String> patterns = Json.listTexts(branch.path("status_check_contexts"));
-        if (!branch.path("enable_status_check").asBoolean()) {
+        if (!Json.requireValue(branch, "/enable_status_check").asBoolean()) {
             patterns = List.of();
         } else if (patterns.isEmpty()) {
             patterns = List.of("*");
@@ -63,7 +65,9 @@ record GiteaRules(
                 rule.path("enable_approvals_whitelist").asBoolean()
                         ? Json.listTexts(rule.path("approvals_whitelist_username"))
                         : null,
-                repository.at("/internal_tracker/enable_issue_dependencies").asBoolean(),
+                Optional.of(repository.at("/internal_tracker/enable_issue_dependencies"))
+                        .filter(JsonNode::isBoolean)
+                        .map(JsonNode::asBoolean),
                 repository.path("default_delete_branch_after_merge").asBoolean(),
                 listUnsupportedRules(repository, rule, landing.mergeMethod()));
     }
@@ -101,7 +105,7 @@ record GiteaRules(
     }
 
     private static JsonNode readRule(GiteaApi api, JsonNode branch) {
-        if (!branch.path("protected").asBoolean()) {
+        if (!GiteaApi.isProtected(branch)) {
             return MissingNode.getInstance();
         }
         String ruleName = branch.path("effective_branch_protection_name").asText();
@@ -109,7 +113,9 @@ record GiteaRules(
             throw new CodeHostException(
                     "mergeq's account cannot read the branch protection; make it an administrator of the repository");
         }
-        return api.repository.getJson(GiteaApi.formatProtectionPath(ruleName));
+        JsonNode rule = api.repository.getJson(GiteaApi.formatProtectionPath(ruleName));
+        Json.requireValue(rule, "/rule_name");
+        return rule;
     }
 
     static BranchRules.RequiredCheck parsePattern(String pattern) {

@@ -14,6 +14,7 @@ import io.mergeq.config.LandingConfig;
 import java.net.URI;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
 final class GiteaSetup {
     private static final List<String> WEBHOOK_EVENTS =
             List.of("pull_request", "pull_request_label", "pull_request_sync", "pull_request_review", "status");
+
+    private static final String RESERVED_NAMES =
+            "{" + SetupRequirement.FENCE_DIRECTORY + "," + LandingConfig.FENCE_BRANCH + "/**}";
 
     private final CodeHostConfig config;
     private final LandingConfig landing;
@@ -68,8 +72,10 @@ final class GiteaSetup {
                                 .path("allow_manual_merge")
                                 .asBoolean(),
                         this::allowManualMerges),
-                requireAllowlists(defaultBranch, List.of("push", "merge")),
+                SetupRequirement.requireFenceName(this::hasConflictingBranch),
+                requireReservedNames(),
                 requireAllowlists(LandingConfig.FENCE_BRANCH, List.of("push", "force_push", "merge")),
+                requireAllowlists(defaultBranch, List.of("push", "merge")),
                 new SetupRequirement(
                         "mergeq has a signing key if " + defaultBranch + " requires signed commits",
                         () -> landing.signingKey().isPresent()
@@ -80,6 +86,7 @@ final class GiteaSetup {
         JsonNode repository = administrator.repository.getJson("");
         return Streams.concat(
                         settings,
+                        requireMergeConsent(),
                         requireTeamAccess(),
                         SetupRequirement.requireRemoval(GiteaRules.listUnsupportedRules(
                                 repository, readProtectionIfPermitted(), landing.mergeMethod())),
@@ -104,7 +111,8 @@ final class GiteaSetup {
                         Map.of("permission", permission)))
                 .orElse(SetupChange.forRequest(botName + " is no collaborator", "DELETE", path, Map.of()));
         administrator.repository.sendJson("PUT", path, Map.of("permission", "admin"));
-        return List.of(change);
+        return List.of(change.withExpectedFields(
+                ((ObjectNode) administrator.repository.getJson(path + "/permission")).retain("permission")));
     }
 
     private List<SetupChange> allowManualMerges() {
@@ -126,6 +134,47 @@ final class GiteaSetup {
             }
             return MissingNode.getInstance();
         }
+    }
+
+    /** The queue lets every writer land, so only an administrator may add it to an allowlist that restricts merges. */
+    private Stream<SetupRequirement> requireMergeConsent() {
+        JsonNode rule = readProtectionIfPermitted();
+        return rule.path("enable_merge_whitelist").asBoolean()
+                        && !listAllowedUsers(rule, "merge").contains(botName)
+                ? Stream.of(new SetupRequirement(
+                        "an administrator has added " + botName + " to the existing merge allowlist of " + defaultBranch
+                                + ", and so accepts that every writer can land a pull request through the queue",
+                        () -> false,
+                        null))
+                : Stream.empty();
+    }
+
+    private boolean hasFence() {
+        return administrator
+                .repository
+                .findJson(GiteaApi.formatBranchPath(LandingConfig.FENCE_BRANCH))
+                .isPresent();
+    }
+
+    private boolean hasConflictingBranch() {
+        return !hasFence()
+                && administrator.listPages("/branches").stream()
+                        .map(branch -> branch.path("name").asText())
+                        .anyMatch(GiteaRules.parseGlob(RESERVED_NAMES));
+    }
+
+    private SetupRequirement requireReservedNames() {
+        String path = GiteaApi.formatProtectionPath(RESERVED_NAMES);
+        return new SetupRequirement(
+                "nobody can create the branches " + RESERVED_NAMES + " before " + LandingConfig.FENCE_BRANCH
+                        + " exists",
+                () -> hasFence() || administrator.repository.findJson(path).isPresent(),
+                () -> {
+                    administrator.repository.sendJson(
+                            "POST", "/branch_protections", Map.of("rule_name", RESERVED_NAMES));
+                    return List.of(SetupChange.forCreation("the protection of the branches " + RESERVED_NAMES, path));
+                },
+                /* locksBranch= */ true);
     }
 
     private Stream<SetupRequirement> requireTeamAccess() {
@@ -179,7 +228,8 @@ final class GiteaSetup {
                         // The queue creates this branch later. Changes are undone in reverse order.
                         : List.of(
                                 SetupChange.forCreation("branch " + branch, GiteaApi.formatBranchPath(branch)),
-                                writeAllowlists(branch, actions)));
+                                writeAllowlists(branch, actions)),
+                /* locksBranch= */ true);
     }
 
     private SetupChange writeAllowlists(String branch, List<String> actions) {
@@ -211,13 +261,18 @@ final class GiteaSetup {
             return SetupChange.forCreation("the protection of branch " + branch, path)
                     .withExpectedFields(created.remove(List.of("created_at", "updated_at", "priority")));
         }
+        // The undo resets the switches, which also govern the teams and the deploy keys.
+        Set<String> governedFields = new HashSet<>(fields.keySet());
+        actions.stream()
+                .map(GiteaSetup::getAllowlistName)
+                .forEach(name -> governedFields.addAll(List.of(name + "_teams", name + "_deploy_keys")));
         ObjectNode edited = (ObjectNode) administrator.repository.sendJson("PATCH", path, fields);
         return SetupChange.forRequest(
                         "the protection of branch " + branch + " has its former allowlists",
                         "PATCH",
                         path,
                         ((ObjectNode) previous.get()).retain(fields.keySet()))
-                .withExpectedFields(edited.retain(fields.keySet()));
+                .withExpectedFields(edited.retain(governedFields));
     }
 
     private static List<String> listAllowedUsers(JsonNode rule, String action) {
@@ -234,7 +289,7 @@ final class GiteaSetup {
                 .repository
                 .findJson(GiteaApi.formatBranchPath(branch))
                 .map(json -> json.path("effective_branch_protection_name").asText());
-        return Json.streamElements(administrator.repository.getJson("/branch_protections"))
+        return administrator.repository.listElements("/branch_protections").stream()
                 .filter(rule -> ruleName.map(rule.path("rule_name").asText()::equals)
                         .orElseGet(() -> GiteaRules.parseGlob(
                                         rule.path("rule_name").asText())

@@ -2,18 +2,25 @@ package io.mergeq.codehost.gitea;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
-import io.mergeq.codehost.Json;
 import io.mergeq.codehost.PullRequest;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The events of one pull request. Gitea numbers the events of all issues in order, so their ids serve as times. */
 record GiteaTimeline(List<JsonNode> events) {
+    /** The last commit in the event of a push is the new head. */
+    private static final Pattern PUSHED_HEAD = Pattern.compile("\"(\\w+)\"]");
+
     static GiteaTimeline readTimeline(GiteaApi api, long number) {
         // Without a page number, Gitea returns the whole timeline.
-        return new GiteaTimeline(Json.streamElements(api.repository.getJson("/issues/" + number + "/timeline"))
+        return new GiteaTimeline(api.repository.listElements("/issues/" + number + "/timeline").stream()
                 .sorted(Comparator.comparingLong(GiteaTimeline::getTime))
                 .toList());
     }
@@ -32,6 +39,30 @@ record GiteaTimeline(List<JsonNode> events) {
 
     boolean hasEverHadDependency() {
         return streamEvents("add_dependency").findAny().isPresent();
+    }
+
+    boolean hasEverHadReview() {
+        return streamEvents("review").findAny().isPresent();
+    }
+
+    /** Returns when the event at {@code time} happened, or the epoch if there is none. */
+    Instant findWallTime(long time) {
+        return events.stream()
+                .filter(event -> getTime(event) == time)
+                .findFirst()
+                .map(event ->
+                        OffsetDateTime.parse(event.path("created_at").asText()).toInstant())
+                .orElse(Instant.EPOCH);
+    }
+
+    /**
+     * Returns whether a user other than {@code botName} has changed the base or reopened the pull request since {@code time}. Gitea
+     * records no rename, so the name of the former base may then belong to another branch.
+     */
+    boolean hasReplacedBase(long time, String botName) {
+        return streamEvents("change_target_branch", "reopen")
+                .anyMatch(event -> getTime(event) > time
+                        && !event.at("/user/login").asText().equals(botName));
     }
 
     /** Returns the time of the review {@code id}, or 0 if its event is missing. */
@@ -65,17 +96,19 @@ record GiteaTimeline(List<JsonNode> events) {
                         .filter(event -> !event.at("/user/login").asText().equals(botName))));
         long closingTime = open ? Long.MAX_VALUE : findLatestTime(streamEvents("close", "merge_pull"));
         long creationTime = events.isEmpty() ? Long.MAX_VALUE : getTime(events.get(0));
+        NavigableMap<Long, String> commitsByTime = new TreeMap<>();
+        streamEvents("pull_push")
+                .forEach(event -> PUSHED_HEAD
+                        .matcher(event.path("body").asText())
+                        .results()
+                        .forEach(match -> commitsByTime.put(getTime(event), match.group(1))));
         return new PullRequest.HeadHistory(
                 rewriteTime,
                 Math.max(Math.max(rewriteTime, creationTime), findLatestTime(streamEvents("change_target_branch"))),
-                hasRecordedHead(headCommit) ? closingTime : 0);
-    }
 
-    /** Gitea records a push after it has moved the head. The last commit in that event is the new head. */
-    private boolean hasRecordedHead(String headCommit) {
-        return Streams.findLast(streamEvents("pull_push"))
-                .filter(event -> event.path("body").asText().contains(headCommit + "\"]"))
-                .isPresent();
+                // Gitea records a push after it has moved the head.
+                headCommit.equals(commitsByTime.get(findLatestTime(streamEvents("pull_push")))) ? closingTime : 0,
+                commitsByTime);
     }
 
     private Stream<JsonNode> streamEvents(String... types) {

@@ -1,12 +1,11 @@
 package io.mergeq.codehost.gitea;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.mergeq.codehost.Caches;
-import io.mergeq.codehost.Json;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.JsonClient;
 import java.time.Duration;
 import java.time.OffsetDateTime;
@@ -46,14 +45,13 @@ final class GiteaWriters {
      *
      * @param writers those that may write code by a permission for that unit
      * @param hasReaders whether there is any other team
-     * @param hasLabellers whether one of the others may add labels
+     * @param hasLabellers whether one of the others may add labels. Gitea's web route lets a writer of issues label a
+     *     pull request too
      */
     record Teams(List<JsonNode> writers, boolean hasReaders, boolean hasLabellers) {
         static Teams readTeams(GiteaApi api) {
-            Map<Boolean, List<JsonNode>> groups = Json.streamElements(api.repository
-                            .findJson("/teams", /* absentStatus= */ 405)
-                            .orElse(MissingNode.getInstance()))
-                    .collect(Collectors.partitioningBy(team -> canWriteUnit(team, "repo.code")));
+            Map<Boolean, List<JsonNode>> groups =
+                    listTeams(api).stream().collect(Collectors.partitioningBy(team -> canWriteUnit(team, "repo.code")));
             List<JsonNode> readers = groups.getOrDefault(false, List.of());
             return new Teams(
                     // A user's reported permission covers the other teams.
@@ -62,7 +60,20 @@ final class GiteaWriters {
                                     team.path("permission").asText()))
                             .toList(),
                     !readers.isEmpty(),
-                    readers.stream().anyMatch(team -> canWriteUnit(team, "repo.pulls")));
+                    readers.stream()
+                            .anyMatch(team -> canWriteUnit(team, "repo.pulls") || canWriteUnit(team, "repo.issues")));
+        }
+
+        private static List<JsonNode> listTeams(GiteaApi api) {
+            try {
+                return api.repository.listElements("/teams");
+            } catch (CodeHostException e) {
+                // This status means that a user owns the repository.
+                if (e.getHttpStatus() != 405) {
+                    throw e;
+                }
+                return List.of();
+            }
         }
 
         private static boolean canWriteUnit(JsonNode team, String unit) {
@@ -73,7 +84,7 @@ final class GiteaWriters {
     GiteaWriters(GiteaApi api, Duration assigneesMaxAge) {
         this.api = api;
         this.assignees = Suppliers.memoizeWithExpiration(
-                () -> Json.streamElements(api.repository.getJson("/assignees"))
+                () -> api.repository.listElements("/assignees").stream()
                         .map(user -> user.path("login").asText())
                         .collect(Collectors.toSet()),
                 assigneesMaxAge);
@@ -125,6 +136,7 @@ final class GiteaWriters {
                         && teams.writers().stream()
                                 .anyMatch(team -> api.server
                                         .findJson(formatMembersPath(team) + "/" + name, /* absentStatus= */ 403)
+                                        .filter(member -> member.has("login"))
                                         .isPresent()));
     }
 

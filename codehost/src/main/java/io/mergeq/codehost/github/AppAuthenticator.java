@@ -3,7 +3,7 @@ package io.mergeq.codehost.github;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Suppliers;
+import com.google.common.collect.Range;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
@@ -17,7 +17,6 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /** Obtains the tokens of a GitHub App for one repository. Thread-safe. */
 final class AppAuthenticator {
@@ -33,8 +32,10 @@ final class AppAuthenticator {
     private final int appId;
     private final PrivateKey privateKey;
     private final JsonClient appClient;
-    private final Supplier<String> installationToken =
-            Suppliers.memoizeWithExpiration(this::createInstallationToken, TOKEN_REUSE_TIME);
+    private String installationToken = "";
+
+    /** On the wall clock, which also advances while the machine is suspended. */
+    private Range<Instant> reuseInterval = Range.closedOpen(Instant.EPOCH, Instant.EPOCH);
 
     AppAuthenticator(CodeHostConfig config) {
         CodeHostCredentials.App app = (CodeHostCredentials.App) config.credentials();
@@ -53,8 +54,25 @@ final class AppAuthenticator {
         return appClient;
     }
 
-    String getInstallationToken() {
-        return installationToken.get();
+    synchronized String getInstallationToken() {
+        Instant now = Instant.now();
+        if (installationToken.isEmpty() || !reuseInterval.contains(now)) {
+            installationToken = createInstallationToken();
+            reuseInterval = Range.closedOpen(now, now.plus(TOKEN_REUSE_TIME));
+        }
+        return installationToken;
+    }
+
+    /** Returns a client that acts as the installation. GitHub invalidates a token early if the installation is edited. */
+    JsonClient createInstallationClient(String baseUrl) {
+        return new JsonClient(baseUrl, this::getInstallationToken, this::invalidateToken);
+    }
+
+    private synchronized boolean invalidateToken(String token) {
+        if (token.equals(installationToken)) {
+            installationToken = "";
+        }
+        return true;
     }
 
     JsonNode readInstallation() {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.mergeq.codehost.Caches;
+import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
 import java.time.Duration;
 import java.util.HashMap;
@@ -21,11 +22,14 @@ final class GitHubActors {
 
     private final GitHubApi api;
     private final Cache<String, Boolean> writePermissions;
+    private final Cache<String, Boolean> teamMemberships;
     private final Cache<String, JsonNode> appsBySlug =
             CacheBuilder.newBuilder().expireAfterWrite(APP_MAX_AGE).build();
 
     GitHubActors(GitHubApi api, Duration permissionMaxAge) {
         this.api = api;
+        this.teamMemberships =
+                CacheBuilder.newBuilder().expireAfterWrite(permissionMaxAge).build();
         this.writePermissions =
                 CacheBuilder.newBuilder().expireAfterWrite(permissionMaxAge).build();
     }
@@ -83,6 +87,25 @@ final class GitHubActors {
             });
         }
         return writers;
+    }
+
+    boolean isWriter(String user) {
+        return !collectWriters(List.of(Json.MAPPER.createObjectNode().put("login", user)))
+                .isEmpty();
+    }
+
+    /** Returns false too if the App may not read the organization's members. {@code team} has the form ORGANIZATION/SLUG. */
+    boolean isTeamMember(String team, String user) {
+        String[] names = team.split("/", 2);
+        String path = "/orgs/" + JsonClient.encodeText(names[0]) + "/teams/" + JsonClient.encodeText(names[1])
+                + "/memberships/" + JsonClient.encodeText(user);
+        return Caches.loadValue(
+                teamMemberships,
+                path,
+                () -> api.server
+                        .findJson(path, /* absentStatus= */ 403)
+                        .filter(membership -> membership.path("state").asText().equals("active"))
+                        .isPresent());
     }
 
     private static boolean canWriteContents(JsonNode app) {

@@ -36,11 +36,10 @@ final class GitHubApi {
 
     GitHubApi(CodeHostConfig config) {
         app = new AppAuthenticator(config);
-        repository = JsonClient.forRepository(config, app::getInstallationToken);
-        repositoryWrites = JsonClient.forRepository(config, app::getInstallationToken);
-        server = new JsonClient(config.getApiUrl().toString(), app::getInstallationToken);
-        graphQl = new JsonClient(
-                config.getApiUrl().toString().replaceFirst("/v3$", "") + "/graphql", app::getInstallationToken);
+        repository = app.createInstallationClient(config.getRepositoryApiUrl());
+        repositoryWrites = app.createInstallationClient(config.getRepositoryApiUrl());
+        server = app.createInstallationClient(config.getApiUrl().toString());
+        graphQl = app.createInstallationClient(config.getApiUrl().toString().replaceFirst("/v3$", "") + "/graphql");
         String[] names = config.repository().split("/", 2);
         repositoryVariables = Map.of("owner", names[0], "name", names[1]);
     }
@@ -51,7 +50,25 @@ final class GitHubApi {
 
     /** Returns the active rules of every ruleset that applies to {@code branch}, which need not exist. */
     List<JsonNode> listBranchRules(String branch) {
-        return listPages("/rules/branches/" + JsonClient.encodeText(branch));
+        // GitHub also lists repository policies, which restrict the repository's name, visibility, deletion or
+        // transfer.
+        return listPages("/rules/branches/" + JsonClient.encodeText(branch)).stream()
+                .filter(rule -> !Json.requireValue(rule, "/type").asText().startsWith("repository_"))
+                .toList();
+    }
+
+    /** Deletes {@code ref} if it is at {@code commit}. Returns false after any error, because none has a documented type. */
+    boolean tryDeleteRef(String ref, String commit) {
+        Map<String, Object> input = Map.of(
+                "repositoryId",
+                queryRepository("id", Map.of()).path("id").asText(),
+                "refUpdates",
+                List.of(Map.of("name", ref, "beforeOid", commit, "afterOid", "0".repeat(commit.length()))));
+        String mutation = "mutation($input: UpdateRefsInput!) { updateRefs(input: $input) { clientMutationId } }";
+        JsonNode response =
+                graphQl.sendJson("POST", "", Map.of("query", mutation, "variables", Map.of("input", input)));
+        return response.at("/data/updateRefs").isObject()
+                && response.path("errors").isEmpty();
     }
 
     /**

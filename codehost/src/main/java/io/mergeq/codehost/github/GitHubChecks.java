@@ -1,49 +1,86 @@
 package io.mergeq.codehost.github;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.Json;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Reads the check runs and commit statuses of pull requests, and finds the Apps that reported them. Thread-safe. */
 record GitHubChecks(GitHubApi api, GitHubActors actors) {
-    /** Returns the fields of pull request {@code number} that {@link #listLatestChecks} needs. */
-    static String formatSelection(long number) {
-        return formatSelection("first: 100", number);
+    private static final String ROLLUP_TEMPLATE = """
+            statusCheckRollup {
+              contexts(%1$s) {
+                %2$s
+                nodes {
+                  ... on CheckRun {
+                    databaseId name conclusion title detailsUrl startedAt completedAt isRequired(pullRequestNumber: %3$d)
+                    checkSuite { databaseId app { databaseId } workflowRun { event runAttempt workflow { databaseId } } }
+                  }
+                  ... on StatusContext { context state isRequired(pullRequestNumber: %3$d) creator { __typename login } }
+                }
+              }
+              commit { oid }
+            }""";
+
+    static final GitHubPager.Connection HEAD_CHECKS =
+            new GitHubPager.Connection("/statusCheckRollup/contexts", ROLLUP_TEMPLATE);
+    static final GitHubPager.Connection TEST_MERGE_CHECKS = new GitHubPager.Connection(
+            "/potentialMergeCommit/statusCheckRollup/contexts",
+            "potentialMergeCommit { parents(last: 1) { nodes { oid } } " + ROLLUP_TEMPLATE + " }");
+
+    static List<JsonNode> listHeadChecks(JsonNode pull) {
+        return pull.at("/statusCheckRollup/commit/oid").equals(pull.path("headRefOid"))
+                ? listLatestChecks(pull.at(HEAD_CHECKS.pointer()))
+                : List.of();
     }
 
-    /** Returns the checks of the head commit, without the runs that a later run of the same job has replaced. */
-    List<JsonNode> listLatestChecks(JsonNode pull) {
-        JsonNode rollup = pull.path("statusCheckRollup");
-        String headCommit = pull.path("headRefOid").asText();
-        if (!rollup.at("/commit/oid").asText().equals(headCommit)) {
-            return List.of();
-        }
-        List<JsonNode> nodes = rollup.at("/contexts/pageInfo/hasNextPage").asBoolean()
-                ? api.queryNodes(
-                        "object(expression: $commit) { ... on Commit { "
-                                + formatSelection("%s", pull.path("number").asLong()) + " } }",
-                        Map.of("commit", headCommit),
-                        "/object/statusCheckRollup/contexts")
-                : Json.streamElements(rollup.at("/contexts/nodes")).toList();
-        Map<List<JsonNode>, JsonNode> latestByJob = new LinkedHashMap<>();
-        nodes.stream()
-                .sorted(Comparator.comparingLong(node -> node.path("databaseId").asLong()))
-                .forEachOrdered(node -> latestByJob.put(
-                        List.of(
+    /** Returns the checks of the commit that GitHub creates to test the merge. That commit can lag a push. */
+    static List<JsonNode> listTestMergeChecks(JsonNode pull) {
+        return pull.at("/potentialMergeCommit/parents").findValues("oid").stream()
+                        .allMatch(pull.path("headRefOid")::equals)
+                ? listLatestChecks(pull.at(TEST_MERGE_CHECKS.pointer()))
+                : List.of();
+    }
+
+    /** Omits the runs that a later run of the same job has replaced. */
+    private static List<JsonNode> listLatestChecks(JsonNode connection) {
+        Map<List<JsonNode>, List<JsonNode>> runsByName = Json.streamElements(connection.path("nodes"))
+                .collect(Collectors.groupingBy(
+                        node -> List.of(
                                 node.path("name"),
                                 node.path("context"),
                                 node.at("/checkSuite/app"),
                                 identifyWorkflow(node.path("checkSuite")),
                                 node.path("isRequired")),
-                        node));
-        return List.copyOf(latestByJob.values());
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        return runsByName.values().stream()
+                .flatMap(runs -> runs.stream().filter(run -> runs.stream().noneMatch(other -> replacesRun(other, run))))
+                .toList();
+    }
+
+    /** The jobs of one workflow run can share a name. Only a further attempt repeats one, and a skipped job repeats nothing. */
+    private static boolean replacesRun(JsonNode run, JsonNode earlier) {
+        if (run.path("databaseId").asLong() <= earlier.path("databaseId").asLong()
+                || run.path("conclusion").asText().equals("SKIPPED")) {
+            return false;
+        }
+        JsonNode suite = run.path("checkSuite");
+        if (!suite.hasNonNull("workflowRun")
+                || !suite.path("databaseId").equals(earlier.at("/checkSuite/databaseId"))) {
+            return true;
+        }
+        return suite.at("/workflowRun/runAttempt").asInt() > 1
+                && run.hasNonNull("startedAt")
+                && earlier.hasNonNull("completedAt")
+                && GitHubTimeline.parseTime(run.path("startedAt"))
+                        > GitHubTimeline.parseTime(earlier.path("completedAt"));
     }
 
     boolean isOwnCheck(JsonNode check) {
@@ -69,7 +106,9 @@ record GitHubChecks(GitHubApi api, GitHubActors actors) {
 
     /** A hidden workflow is identified by its suite, so that its run cannot replace a failed run of another workflow. */
     private static JsonNode identifyWorkflow(JsonNode suite) {
-        return suite.path(suite.hasNonNull("workflowRun") ? "workflowRun" : "databaseId");
+        return suite.get("workflowRun") instanceof ObjectNode run
+                ? run.deepCopy().retain("event", "workflow")
+                : suite.path("databaseId");
     }
 
     private long findAppId(JsonNode check) {
@@ -80,22 +119,5 @@ record GitHubChecks(GitHubApi api, GitHubActors actors) {
         JsonNode id =
                 check.has("context") ? actors.readApp(creator).path("id") : check.at("/checkSuite/app/databaseId");
         return id.asLong(check.path("isRequired").asBoolean() ? BranchRules.Check.HIDDEN_APP_ID : 0);
-    }
-
-    private static String formatSelection(String pageArguments, long number) {
-        return String.format(Locale.ROOT, """
-            statusCheckRollup {
-              contexts(%1$s) {
-                pageInfo { hasNextPage endCursor }
-                nodes {
-                  ... on CheckRun {
-                    databaseId name conclusion title detailsUrl isRequired(pullRequestNumber: %2$d)
-                    checkSuite { databaseId app { databaseId } workflowRun { event workflow { databaseId } } }
-                  }
-                  ... on StatusContext { context state isRequired(pullRequestNumber: %2$d) creator { __typename login } }
-                }
-              }
-              commit { oid }
-            }""", pageArguments, number);
     }
 }

@@ -3,6 +3,7 @@ package io.mergeq.codehost.github;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.base.Ascii;
+import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -12,6 +13,7 @@ import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Comments;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.JsonClient;
+import io.mergeq.codehost.LfsCopier;
 import io.mergeq.codehost.MergedPullRequest;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.RepositoryAccess;
@@ -19,6 +21,7 @@ import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.LandingConfig;
 import io.mergeq.config.Token;
+import io.mergeq.git.CommitFiles;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +50,11 @@ public final class GitHubHost implements CodeHost {
 
     /** At most 1,200 batches an hour, each for one or two points, and one more if it reads permissions. */
     private static final Duration MIN_READ_INTERVAL = Duration.ofSeconds(3);
+
+    /** A further page or a failed query delays the next batch by this much, so the points of an hour do not depend on them. */
+    private static final Duration EXTRA_QUERY_DELAY = Duration.ofMillis(1_500);
+
+    private static final int MAX_EXTRA_QUERY_COUNT = 40;
 
     /** GitHub ends a query after 10 seconds with one of these statuses. */
     private static final Set<Integer> TIMEOUT_STATUSES = Set.of(502, 504);
@@ -75,13 +84,16 @@ public final class GitHubHost implements CodeHost {
             .expireAfterAccess(MERGE_DETECTION_TIMEOUT)
             .build(CacheLoader.from(() -> Instant.now().plus(MERGE_DETECTION_TIMEOUT)));
 
+    private final AtomicLong extraQueryDeadlineNs = new AtomicLong(System.nanoTime());
+    private final Cache<String, Boolean> existingComments =
+            CacheBuilder.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
     private volatile BatchLimit batchLimit = new BatchLimit(GitHubReader.BATCH_SIZE, Instant.now());
 
     public GitHubHost(CodeHostConfig config, LandingConfig landing) {
         this.landing = landing;
         this.config = config;
         this.api = new GitHubApi(config);
-        this.reader = new GitHubReader(api, config.label(), landing);
+        this.reader = new GitHubReader(api, config.label(), landing, this::recordExtraQuery);
     }
 
     /** Returns the git reads a second that remain for all workers. A follower only fetches once in 10 seconds. */
@@ -97,7 +109,7 @@ public final class GitHubHost implements CodeHost {
         return new ReadLimits(
                 (int) Math.max(1, Math.min(size, GitHubReader.BATCH_SIZE)),
                 1,
-                MIN_READ_INTERVAL,
+                MIN_READ_INTERVAL.plusNanos(Math.max(0, extraQueryDeadlineNs.get() - System.nanoTime())),
                 Optional.of(LEADER_GIT_READS_PER_SECOND),
                 1);
     }
@@ -138,11 +150,21 @@ public final class GitHubHost implements CodeHost {
         try {
             return reader.readBatch(numbers);
         } catch (CodeHostException e) {
+            if (e.getHttpStatus() != 429) {
+                recordExtraQuery();
+            }
             if (TIMEOUT_STATUSES.contains(e.getHttpStatus()) && numbers.size() > 1) {
                 batchLimit = new BatchLimit(numbers.size() / 2, Instant.now());
             }
             throw e;
         }
+    }
+
+    private void recordExtraQuery() {
+        long nowNs = System.nanoTime();
+        long delayNs = EXTRA_QUERY_DELAY.toNanos();
+        extraQueryDeadlineNs.updateAndGet(deadlineNs ->
+                nowNs + Math.min(Math.max(0, deadlineNs - nowNs) + delayNs, MAX_EXTRA_QUERY_COUNT * delayNs));
     }
 
     @Override
@@ -209,12 +231,17 @@ public final class GitHubHost implements CodeHost {
     @Override
     public void addCommentOnce(long number, String key, String markdown) {
         String path = "/issues/" + number + "/comments";
+        if (existingComments.getIfPresent(path + key) != null || commentLimit.countRemaining() == 0) {
+            return;
+        }
         if (writeLimit.countRemaining() == 0) {
             throw createWriteLimitError();
         }
-        if (commentLimit.tryAcquire() && !Comments.containsKey(api.listPages(path), key)) {
+        if (!Comments.containsKey(api.listPages(path), key)) {
             sendWrite("POST", path, Comments.createRequestBody(key, markdown));
+            commentLimit.tryAcquire();
         }
+        existingComments.put(path + key, true);
     }
 
     @Override
@@ -250,18 +277,29 @@ public final class GitHubHost implements CodeHost {
     }
 
     @Override
-    public void deleteBranch(String branch) {
-        sendWrite("DELETE", "/git/refs/" + JsonClient.encodeText("heads/" + branch), null);
+    public boolean tryDeleteBranch(String branch, String commit) {
+        if (!writeLimit.tryAcquire()) {
+            throw createWriteLimitError();
+        }
+        return api.tryDeleteRef("refs/heads/" + branch, commit);
     }
 
     /** No request marks a pull request as merged. GitHub detects a merge commit, and a squashed pull request is closed. */
     @Override
     public boolean markMerged(PullRequest pullRequest, String landedCommit) {
-        if (awaitsDetection(pullRequest)) {
+        if (awaitsDetection(pullRequest)
+                || writeLimit.countRemaining() == 0
+                || !reader.readHeadCommit(pullRequest.number()).equals(pullRequest.headCommit())) {
             return false;
         }
         sendWrite("PATCH", "/pulls/" + pullRequest.number(), Map.of("state", "closed"));
         return true;
+    }
+
+    @Override
+    public Optional<String> copyLfsObjects(long number, List<CommitFiles.LfsObject> objects) {
+        return new LfsCopier(config, getGitCredentials())
+                .copyObjects(api.repository.getJson("/pulls/" + number), objects);
     }
 
     @Override

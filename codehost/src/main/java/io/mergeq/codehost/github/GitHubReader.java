@@ -4,14 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.LandingConfig;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -30,19 +31,32 @@ final class GitHubReader {
 
     private static final int MAX_CHECK_RUN_ID_COUNT = 50_000;
 
+    /** The rules that make a branch a destination of its own. Organizations apply others, as for signatures, to every branch. */
+    private static final Set<String> PROTECTING_RULE_TYPES = Set.of(
+            "DELETION",
+            "UPDATE",
+            "LOCK_BRANCH",
+            "PULL_REQUEST",
+            "MERGE_QUEUE",
+            "REQUIRED_STATUS_CHECKS",
+            "REQUIRED_DEPLOYMENTS",
+            "WORKFLOWS",
+            "CODE_SCANNING");
+
     private static final String BRANCH_SELECTION =
-            "target { oid } branchProtectionRule { id } rules(first: 100) { nodes { type } }";
-
+            "target { oid } branchProtectionRule { id } rules(first: 100) { pageInfo { hasNextPage } nodes { type } }";
     private static final String PULL_REQUEST_SELECTION = """
-            number url title state isDraft isCrossRepository headRefName headRefOid baseRefName reviewDecision
-            author { login }
+            number url title state isDraft isCrossRepository headRefName headRefOid baseRefName reviewDecision createdAt closedAt
+            author { __typename login }
             baseRef { %s }
-            labels(first: 100) { nodes { name } }
-            latestOpinionatedReviews(first: 100, writersOnly: true) { nodes { state submittedAt author { login } commit { oid } } }
-            """.formatted(BRANCH_SELECTION) + GitHubTimeline.SELECTION;
-
-    private static final String THREADS_SELECTION =
-            "reviewThreads(%s) { pageInfo { hasNextPage endCursor } nodes { isResolved } }";
+            """.formatted(BRANCH_SELECTION);
+    private static final GitHubPager.Connection LABELS =
+            new GitHubPager.Connection("/labels", "labels(%1$s) { %2$s nodes { name } }");
+    private static final GitHubPager.Connection REVIEWS = new GitHubPager.Connection(
+            "/latestOpinionatedReviews",
+            "latestOpinionatedReviews(%1$s, writersOnly: true) { %2$s nodes { state submittedAt author { login } commit { oid } } }");
+    private static final GitHubPager.Connection THREADS =
+            new GitHubPager.Connection("/reviewThreads", "reviewThreads(%1$s) { %2$s nodes { isResolved } }");
 
     private final GitHubApi api;
     private final String label;
@@ -50,10 +64,13 @@ final class GitHubReader {
     private final String messageSelection;
     private final GitHubActors actors;
     private final GitHubChecks checks;
+    private final GitHubPager pager;
     private final Cache<String, Long> checkRunIdsByCommit =
             CacheBuilder.newBuilder().maximumSize(MAX_CHECK_RUN_ID_COUNT).build();
 
-    GitHubReader(GitHubApi api, String label, LandingConfig landing) {
+    /** {@code pageListener} is called for each query that a batch needs besides its first. */
+    GitHubReader(GitHubApi api, String label, LandingConfig landing, Runnable pageListener) {
+        this.pager = new GitHubPager(api, pageListener);
         this.api = api;
         this.label = label;
         this.rules = Suppliers.memoizeWithExpiration(() -> GitHubRules.readRules(api, landing), SETTINGS_MAX_AGE);
@@ -94,17 +111,31 @@ final class GitHubReader {
     /** Reads up to {@link #BATCH_SIZE} pull requests. */
     List<PullRequest> readBatch(List<Long> numbers) {
         GitHubRules current = rules.get();
-        String fields = PULL_REQUEST_SELECTION
-                + messageSelection
-                + (current.needsResolvedThreads() ? THREADS_SELECTION.formatted("first: 100") : "")
-                + (current.needsCodeOwners() ? " reviewRequests(first: 100) { nodes { asCodeOwner } } " : " ");
+        List<GitHubPager.Connection> connections =
+                new ArrayList<>(List.of(LABELS, REVIEWS, GitHubTimeline.EVENTS, GitHubChecks.HEAD_CHECKS));
+        if (current.needsResolvedThreads()) {
+            connections.add(THREADS);
+        }
+        if (!current.rules().requiredChecks().isEmpty()) {
+            connections.add(GitHubChecks.TEST_MERGE_CHECKS);
+        }
         String selection = numbers.stream()
-                .map(number -> "pull" + number + ": pullRequest(number: " + number + ") { " + fields
-                        + GitHubChecks.formatSelection(number) + " }")
-                .collect(Collectors.joining("\n"));
-        List<JsonNode> pulls = Json.streamElements(api.queryRepository(selection, Map.of()))
-                .filter(JsonNode::isObject)
-                .toList();
+                .map(number -> GitHubPager.formatQuery(
+                        number,
+                        PULL_REQUEST_SELECTION
+                                + messageSelection
+                                + connections.stream()
+                                        .map(connection -> connection.formatSelection(number, ""))
+                                        .collect(Collectors.joining())))
+                .collect(Collectors.joining());
+        JsonNode repository = api.queryRepository(selection, Map.of());
+        // A pull request that does not exist is null, but never absent.
+        if (repository.size() < Set.copyOf(numbers).size()) {
+            throw new CodeHostException("the response of GitHub omits some of the pull requests " + numbers);
+        }
+        List<JsonNode> pulls =
+                Json.streamElements(repository).filter(JsonNode::isObject).toList();
+        connections.forEach(connection -> pager.readRemainingPages(pulls, connection));
         Set<String> writers = actors.collectWriters(pulls.stream()
                 .flatMap(pull -> findLabelEvent(pull, label).stream())
                 .map(event -> event.path("actor"))
@@ -122,8 +153,7 @@ final class GitHubReader {
 
     private PullRequest parsePullRequest(JsonNode pull, Set<String> writers, GitHubRules current) {
         String headCommit = pull.path("headRefOid").asText();
-        List<JsonNode> checkNodes = checks.listLatestChecks(pull);
-        Optional<JsonNode> ownCheck = checkNodes.stream()
+        Optional<JsonNode> ownCheck = GitHubChecks.listHeadChecks(pull).stream()
                 .filter(checks::isOwnCheck)
                 .max(Comparator.comparingLong(check -> check.path("databaseId").asLong()));
         Optional<JsonNode> labelEvent = findLabelEvent(pull, label);
@@ -158,7 +188,9 @@ final class GitHubReader {
                         .map(event -> new PullRequest.UrgentLabel(
                                 event.path("id").asText(), GitHubActors.formatLogin(event.path("actor"))))
                         .orElse(null),
-                labelEvent.isEmpty() ? PullRequest.Requirements.NOT_READ : readRequirements(pull, checkNodes, current),
+                labelEvent.isEmpty()
+                        ? PullRequest.Requirements.NOT_READ
+                        : new GitHubRequirements(pull, current, checks, actors).createRequirements(),
                 () -> history,
                 () -> message,
                 ownCheck.map(check -> new CommitStatus(
@@ -168,60 +200,11 @@ final class GitHubReader {
                         .orElse(null));
     }
 
-    private PullRequest.Requirements readRequirements(JsonNode pull, List<JsonNode> checkNodes, GitHubRules current) {
-        List<BranchRules.Review> reviews = Json.streamElements(pull.at("/latestOpinionatedReviews/nodes"))
-                .filter(review -> Set.of("APPROVED", "CHANGES_REQUESTED")
-                        .contains(review.path("state").asText()))
-                .map(review -> {
-                    long time = GitHubTimeline.parseTime(review.path("submittedAt"));
-                    return new BranchRules.Review(
-                            review.at("/author/login").asText(),
-                            review.path("state").asText().equals("APPROVED"),
-                            review.at("/commit/oid").asText(),
-                            new GitHubTimeline(pull).findBaseBranch(time),
-                            time);
-                })
-                .toList();
-        List<BranchRules.Check> results = checkNodes.stream()
-                .filter(check -> !checks.isOwnCheck(check))
-                .map(checks::parseCheck)
-                .toList();
-        String headCommit = pull.path("headRefOid").asText();
-        boolean fromFork = pull.path("isCrossRepository").asBoolean();
-        Optional<String> obstacle = findReviewObstacle(pull, current);
-        return new PullRequest.Requirements(
-                reviews,
-                counted -> Optional.ofNullable(
-                                current.rules().findUnmetRequirement(headCommit, fromFork, counted, results))
-                        .or(() -> obstacle));
-    }
-
-    /** {@code reviewDecision} is null for a base that requires no review, and can be null although a ruleset requires one. */
-    private Optional<String> findReviewObstacle(JsonNode pull, GitHubRules current) {
-        if (current.needsResolvedThreads() && hasUnresolvedThread(pull)) {
-            return Optional.of("a review thread is unresolved");
-        }
-        if (pull.path("reviewRequests").findValuesAsText("asCodeOwner").contains("true")
-                && !pull.path("reviewDecision").isTextual()) {
-            return Optional.of("the review of a code owner is missing");
-        }
-        boolean needsDecision = current.needsReviewDecision()
-                && pull.path("baseRefName").asText().equals(current.defaultBranch());
-        return pull.path("reviewDecision")
-                        .asText(needsDecision ? "" : "APPROVED")
-                        .equals("APPROVED")
-                ? Optional.empty()
-                : Optional.of("GitHub requires a further review, such as that of a code owner or of the last push");
-    }
-
-    private boolean hasUnresolvedThread(JsonNode pull) {
-        List<JsonNode> threads = pull.at("/reviewThreads/pageInfo/hasNextPage").asBoolean()
-                ? api.queryNodes(
-                        "pullRequest(number: " + pull.path("number").asLong() + ") { " + THREADS_SELECTION + " }",
-                        Map.of(),
-                        "/pullRequest/reviewThreads")
-                : Json.streamElements(pull.at("/reviewThreads/nodes")).toList();
-        return threads.stream().anyMatch(thread -> !thread.path("isResolved").asBoolean());
+    String readHeadCommit(long number) {
+        return Json.requireValue(
+                        api.queryRepository("pullRequest(number: " + number + ") { headRefOid }", Map.of()),
+                        "/pullRequest/headRefOid")
+                .asText();
     }
 
     CodeHost.BranchUsage readBranchUsage(PullRequest pullRequest, String branch) {
@@ -231,19 +214,23 @@ final class GitHubReader {
         ref(qualifiedName: $ref) { %s associatedPullRequests(first: 2, states: [OPEN]) { nodes { number } } }
         pullRequests(first: 100, states: [OPEN], baseRefName: $branch) { pageInfo { hasNextPage } nodes { number } }""".formatted(BRANCH_SELECTION), Map.of("ref", "refs/heads/" + branch, "branch", branch));
         PullRequest.BaseBranch head = parseBranch(branch, repository.path("ref"));
-        if (head.isProtected() || !head.commit().equals(pullRequest.headCommit())) {
+        if (head.isProtected() || head.commit().isEmpty()) {
             return CodeHost.BranchUsage.NONE;
+        }
+        if (!head.commit().equals(pullRequest.headCommit())) {
+            return CodeHost.BranchUsage.MOVED;
         }
         return new CodeHost.BranchUsage(
                 listNumbers(repository.path("pullRequests")),
                 repository.path("deleteBranchOnMerge").asBoolean()
                         && !repository.at("/pullRequests/pageInfo/hasNextPage").asBoolean()
                         && listNumbers(repository.at("/ref/associatedPullRequests")).stream()
-                                .allMatch(number -> number == pullRequest.number()));
+                                .allMatch(number -> number == pullRequest.number()),
+                /* moved= */ false);
     }
 
     private static List<Long> listNumbers(JsonNode connection) {
-        return Json.streamElements(connection.path("nodes"))
+        return Json.streamElements(Json.requireValue(connection, "/nodes"))
                 .map(node -> node.path("number").asLong())
                 .toList();
     }
@@ -253,7 +240,9 @@ final class GitHubReader {
                 name,
                 ref.at("/target/oid").asText(),
                 ref.path("branchProtectionRule").isObject()
-                        || ref.at("/rules/nodes").findValuesAsText("type").contains("PULL_REQUEST"));
+                        || ref.at("/rules/pageInfo/hasNextPage").asBoolean()
+                        || ref.at("/rules/nodes").findValuesAsText("type").stream()
+                                .anyMatch(PROTECTING_RULE_TYPES::contains));
     }
 
     private static boolean isOpen(JsonNode pull) {

@@ -1,7 +1,9 @@
 package io.mergeq.codehost.github;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
 import io.mergeq.codehost.BranchRules;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
 import io.mergeq.config.LandingConfig;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ import java.util.regex.Pattern;
  *
  * @param needsCodeOwners whether code owners must approve
  * @param needsReviewDecision whether a rule applies that only GitHub's {@code reviewDecision} reflects
+ * @param needsExtraApproval whether a pull request that is attributed to no person needs one more approval
  * @param needsResolvedThreads whether every review thread must be resolved
  */
 record GitHubRules(
@@ -24,12 +27,14 @@ record GitHubRules(
         BranchRules rules,
         boolean needsCodeOwners,
         boolean needsReviewDecision,
+        boolean needsExtraApproval,
         boolean needsResolvedThreads,
         List<String> unsupportedRules) {
     private static final String SELECTION = """
             mergeCommitAllowed squashMergeAllowed
             defaultBranchRef {
               name
+              rules(first: 100) { nodes { type } }
               branchProtectionRule {
                 requiresApprovingReviews requiredApprovingReviewCount requiresCodeOwnerReviews requireLastPushApproval
                 requiresConversationResolution requiresStatusChecks requiredStatusCheckContexts
@@ -53,13 +58,14 @@ record GitHubRules(
     private static final Pattern KNOWN_PARAMETER = Pattern.compile(
             "allowed_merge_methods|dismiss_stale_reviews_on_push|dismissal_restriction|require_code_owner_review|require_last_push_approval"
                     + "|required_(approving_review_count|review_thread_resolution|reviewers|status_checks)|automatic_copilot_code_review_enabled"
-                    + "|do_not_enforce_on_create|strict_required_status_checks_policy");
+                    + "|do_not_enforce_on_create|strict_required_status_checks_policy|require_extra_approval_for_unattributed_changes");
 
     static GitHubRules readRules(GitHubApi api, LandingConfig landing) {
         JsonNode repository = api.queryRepository(SELECTION, Map.of());
         String name = Json.requireValue(repository, "/defaultBranchRef/name").asText();
         JsonNode classic = repository.at("/defaultBranchRef/branchProtectionRule");
         List<JsonNode> rules = api.listBranchRules(name);
+        requireCompleteList(rules, repository.at("/defaultBranchRef/rules"));
         int approvalCount = classic.path("requiresApprovingReviews").asBoolean()
                 ? classic.path("requiredApprovingReviewCount").asInt()
                 : 0;
@@ -92,8 +98,20 @@ record GitHubRules(
                 new BranchRules(approvalCount, checks),
                 isEnabled.test("requiresCodeOwnerReviews", "require_code_owner_review"),
                 isEnabled.test("requireLastPushApproval", "require_last_push_approval"),
+                approvalCount > 0 && isEnabled.test("", "require_extra_approval_for_unattributed_changes"),
                 isEnabled.test("requiresConversationResolution", "required_review_thread_resolution"),
                 unsupported);
+    }
+
+    /** An incomplete list would lift rules, so it is compared with the types that GraphQL reports in {@code connection}. */
+    private static void requireCompleteList(List<JsonNode> rules, JsonNode connection) {
+        for (String type : List.of("update", "pull_request", "required_status_checks")) {
+            if (connection.findValuesAsText("type").contains(Ascii.toUpperCase(type))
+                    && rules.stream()
+                            .noneMatch(rule -> rule.path("type").asText().equals(type))) {
+                throw new CodeHostException("GitHub's list of the default branch's rules omits the rule " + type);
+            }
+        }
     }
 
     /** The App bypasses every ruleset, so a rule that is not listed here would otherwise be ignored. */

@@ -2,6 +2,7 @@ package io.mergeq.codehost.github;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.codehost.SetupChange;
@@ -39,12 +40,14 @@ record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, 
                 null));
         requirements.add(requireLabel(config.label(), "1f6feb"));
         requirements.add(requireLabel(CodeHostConfig.formatUrgentLabel(config.label()), "d1242f"));
-        for (String branch : List.of(defaultBranch, LandingConfig.FENCE_BRANCH)) {
+        requirements.add(SetupRequirement.requireFenceName(this::hasConflictingBranch));
+        for (String branch : List.of(LandingConfig.FENCE_BRANCH, defaultBranch)) {
             requirements.add(new SetupRequirement(
                     "a ruleset restricts updates of branch " + branch,
                     () -> api.listBranchRules(branch).stream()
                             .anyMatch(rule -> rule.path("type").asText().equals("update")),
-                    () -> createRuleset(branch)));
+                    () -> createRuleset(branch),
+                    /* locksBranch= */ true));
             requirements.add(new SetupRequirement(
                     "the App may always bypass every ruleset of branch " + branch,
                     () -> canBypassRulesets(branch),
@@ -64,6 +67,17 @@ record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, 
                 null);
     }
 
+    private boolean hasConflictingBranch() {
+        JsonNode repository = api.queryRepository(
+                "ref(qualifiedName: $name) { name } refs(refPrefix: $prefix, first: 1) { nodes { name } }",
+                Map.of(
+                        "name",
+                        "refs/heads/" + SetupRequirement.FENCE_DIRECTORY,
+                        "prefix",
+                        "refs/heads/" + LandingConfig.FENCE_BRANCH + "/"));
+        return repository.hasNonNull("ref") || !repository.at("/refs/nodes").isEmpty();
+    }
+
     private boolean canBypassRulesets(String branch) {
         return api.listBranchRules(branch).stream()
                 .map(rule -> rule.path("ruleset_id").asLong())
@@ -76,6 +90,10 @@ record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, 
     }
 
     private List<SetupChange> createRuleset(String branch) {
+        // Until the first landing creates the fence, a branch with one of the further names could prevent that.
+        List<String> patterns = branch.equals(LandingConfig.FENCE_BRANCH)
+                ? List.of(branch, SetupRequirement.FENCE_DIRECTORY, branch + "/**/*")
+                : List.of(branch);
         JsonNode ruleset = administrator.sendJson(
                 "POST",
                 "/rulesets",
@@ -87,7 +105,13 @@ record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, 
                         "enforcement",
                         "active",
                         "conditions",
-                        Map.of("ref_name", Map.of("include", List.of("refs/heads/" + branch), "exclude", List.of())),
+                        Map.of(
+                                "ref_name",
+                                Map.of(
+                                        "include",
+                                        Lists.transform(patterns, "refs/heads/"::concat),
+                                        "exclude",
+                                        List.of())),
                         "bypass_actors",
                         List.of(Map.of(
                                 "actor_id", api.app.getAppId(), "actor_type", "Integration", "bypass_mode", "always")),

@@ -5,27 +5,27 @@ import com.google.common.collect.Streams;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.PullRequest;
 import java.time.Instant;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** The latest events of one pull request. Times are seconds since the epoch, so the order within a second is unknown. */
+/** The events of one pull request. Times are seconds since the epoch, so the order within a second is unknown. */
 record GitHubTimeline(JsonNode pull) {
-    static final String SELECTION = """
-            createdAt closedAt
-            timelineItems(last: 100, itemTypes: [
+    static final GitHubPager.Connection EVENTS = new GitHubPager.Connection("/timelineItems", """
+            timelineItems(%1$s, itemTypes: [
                 LABELED_EVENT, BASE_REF_CHANGED_EVENT, AUTOMATIC_BASE_CHANGE_SUCCEEDED_EVENT, HEAD_REF_FORCE_PUSHED_EVENT, REOPENED_EVENT]) {
-              pageInfo { hasPreviousPage }
+              %2$s
               nodes {
                 __typename
                 ... on LabeledEvent { id createdAt label { name } actor { __typename login } }
-                ... on BaseRefChangedEvent { createdAt oldBase: previousRefName }
+                ... on BaseRefChangedEvent { createdAt oldBase: previousRefName actor { __typename } }
                 ... on AutomaticBaseChangeSucceededEvent { createdAt oldBase }
                 ... on HeadRefForcePushedEvent { createdAt }
                 ... on ReopenedEvent { createdAt }
               }
-            }
-            """;
+            }""");
 
     private static final Set<String> REWRITE_TYPES = Set.of("HeadRefForcePushedEvent", "ReopenedEvent");
 
@@ -40,9 +40,7 @@ record GitHubTimeline(JsonNode pull) {
 
     /** Returns the branch that the pull request targeted throughout the second {@code time}, or empty if that is unknown. */
     String findBaseBranch(long time) {
-        if (time <= findOmittedUntil()) {
-            return "";
-        }
+
         return streamEvents()
                 .filter(event -> event.has("oldBase") && getTime(event) >= time)
                 .findFirst()
@@ -51,7 +49,23 @@ record GitHubTimeline(JsonNode pull) {
                 .orElse(pull.path("baseRefName").asText());
     }
 
+    /** Returns whether a user has changed the base or reopened the pull request since {@code time}. */
+    boolean hasReplacedBase(long time) {
+        return streamEvents()
+                .filter(event -> getTime(event) >= time)
+                .anyMatch(event -> event.path("__typename").asText().equals("ReopenedEvent")
+                        || (event.has("oldBase")
+                                && event.at("/actor/__typename").asText().equals("User")));
+    }
+
     PullRequest.HeadHistory computeHistory() {
+        // GitHub has no event for a push, but a review names the commit that the branch had reached.
+        NavigableMap<Long, String> commitsByTime = new TreeMap<>();
+        for (JsonNode review : pull.at("/latestOpinionatedReviews/nodes")) {
+            commitsByTime.put(
+                    parseTime(review.path("submittedAt")),
+                    review.at("/commit/oid").asText());
+        }
         long rewriteTime = streamEvents()
                 .filter(event -> REWRITE_TYPES.contains(event.path("__typename").asText()))
                 .mapToLong(GitHubTimeline::getTime)
@@ -59,15 +73,9 @@ record GitHubTimeline(JsonNode pull) {
                 .orElse(0);
         return new PullRequest.HeadHistory(
                 rewriteTime,
-                Math.max(Math.max(rewriteTime, getTime(pull)), findOmittedUntil()),
-                pull.path("state").asText().equals("OPEN") ? Long.MAX_VALUE : parseTime(pull.path("closedAt")));
-    }
-
-    /** Returns the latest possible time of an event that was not read, or 0. */
-    private long findOmittedUntil() {
-        return pull.at("/timelineItems/pageInfo/hasPreviousPage").asBoolean()
-                ? getTime(pull.at("/timelineItems/nodes/0"))
-                : 0;
+                Math.max(rewriteTime, getTime(pull)),
+                pull.path("state").asText().equals("OPEN") ? Long.MAX_VALUE : parseTime(pull.path("closedAt")),
+                commitsByTime);
     }
 
     private Stream<JsonNode> streamEvents() {

@@ -1,6 +1,5 @@
 package io.mergeq.codehost.reconciler;
 
-import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.PullRequest;
@@ -11,13 +10,14 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a pull request may be in the queue. The reconciler and the check before landing share these rules. */
-record AdmissionRules(CodeHost host, PullRequestQueue queue) {
-    /**
-     * Describes why {@code pullRequest} cannot be in the queue, whatever branch it targets.
-     *
-     * @param stackedApprovers the users whose approvals count although they saw a diff against another branch
-     */
-    Optional<String> findUnmetCondition(PullRequest pullRequest, List<String> stackedApprovers) {
+record AdmissionRules(CodeHost host, PullRequestQueue queue, ApprovalRules approvals) {
+    AdmissionRules(CodeHost host, PullRequestQueue queue) {
+        this(host, queue, new ApprovalRules(host, queue));
+    }
+
+    /** Describes why {@code pullRequest} cannot be in the queue, whatever branch it targets. See {@link ApprovalRules#findUnmetRequirement}. */
+    Optional<String> findUnmetCondition(
+            PullRequest pullRequest, List<String> stackedApprovers, @Nullable QueueEntry submitted) {
         PullRequest.LabelEvent labelEvent = pullRequest.labelEvent();
         if (!pullRequest.open()) {
             return Optional.of("the pull request was closed");
@@ -31,28 +31,7 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue) {
         if (pullRequest.draft()) {
             return Optional.of("the pull request is a draft");
         }
-        PullRequest.Requirements requirements = pullRequest.requirements();
-        List<BranchRules.Review> unverified = listStackedApprovals(pullRequest).stream()
-                .filter(review -> !stackedApprovers.contains(review.user()))
-                .toList();
-        return requirements
-                .evaluator()
-                .apply(requirements.reviews())
-                .or(() -> requirements
-                        .evaluator()
-                        .apply(requirements.reviews().stream()
-                                .filter(review -> !unverified.contains(review))
-                                .toList())
-                        .map(reason -> reason + "; " + unverified.get(0).user()
-                                + " approved a diff that may have omitted commits"));
-    }
-
-    /** Returns the approvals of the head commit whose diff was not against the default branch. */
-    List<BranchRules.Review> listStackedApprovals(PullRequest pullRequest) {
-        return pullRequest.requirements().reviews().stream()
-                .filter(review -> review.approvesCommit(pullRequest.headCommit())
-                        && !review.baseBranch().equals(host.getDefaultBranch()))
-                .toList();
+        return approvals.findUnmetRequirement(pullRequest, stackedApprovers, submitted);
     }
 
     /** Describes the rules that stop all landing. */
@@ -96,7 +75,8 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue) {
         if (origin.baseChangeId() != null && base.isEmpty()) {
             return Optional.of("its parent " + origin.baseChangeId() + " did not land");
         }
-        return findUnmetCondition(pullRequest, entry.hasIntermediateCommits() ? List.of() : origin.stackedApprovers());
+        return findUnmetCondition(
+                pullRequest, entry.hasIntermediateCommits() ? List.of() : origin.stackedApprovers(), entry);
     }
 
     /** Returns whether the label that {@code pullRequest} has now is the one that created {@code entry}. */
@@ -145,8 +125,12 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue) {
         return Optional.ofNullable(host.readPullRequests(List.of(number)).get(number));
     }
 
-    /** Cancels the change {@code id} so that its pull request may enter again, and returns false if it is too late. */
-    boolean withdrawChange(ChangeId id, String reason) {
-        return queue.cancelChange(id, QueueEntry.WITHDRAWAL_ACTOR_PREFIX + reason);
+    /**
+     * Cancels the change {@code id} so that its pull request may enter again. Returns false if it is too late, or if the change may
+     * be on the mainline: after a restore, or because somebody has merged {@code pullRequest}, which is null if it was deleted.
+     */
+    boolean withdrawChange(ChangeId id, @Nullable PullRequest pullRequest, String reason) {
+        return queue.getRepository().isMainlineInspected(/* current= */ pullRequest == null || !pullRequest.open())
+                && queue.cancelChange(id, QueueEntry.WITHDRAWAL_ACTOR_PREFIX + reason);
     }
 }

@@ -1,39 +1,97 @@
 package io.mergeq.codehost.reconciler;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Words a failure for a pull request. Text from builds is in indented code blocks, where it is neither Markdown nor a mention. */
-record FailureText(CodeHost host, PullRequestQueue queue, Verdict.Failed verdict) {
+record FailureText(CodeHost host, PullRequestQueue queue, String commit, Verdict.Failed verdict) {
     private static final int MAX_REASON_LENGTH = 4_000;
     private static final int MAX_LINE_COUNT = 20;
     private static final int MAX_LINE_LENGTH = 300;
     private static final Pattern ANSI_SEQUENCE = Pattern.compile("\\e\\[[0-?]*[ -/]*[@-~]");
     private static final Pattern ERROR_WORD =
             Pattern.compile("(?i)(error|exception|\\bfail(ed|ure)?|\\bfatal|\\bpanic)\\b");
-    private static final Pattern FILE_AND_LINE = Pattern.compile("(?<![\\w./@:+-])[\\w./+-]+\\.[A-Za-z]\\w*:\\[?\\d+");
+    private static final Pattern FILE_AND_LINE =
+            Pattern.compile("(?U)(?<![\\w./@:+-])([\\w./+-]*[\\w+-])(?::\\[?(\\d+))?");
+    private static final int MAX_PATH_DEPTH = 32;
 
     String formatStatus() {
         return "Failed: "
                 + describeConflict().map(conflict -> "it " + conflict + "; ").orElse("")
-                + verdict.message().lines().findFirst().orElse("");
+                + formatReason().lines().findFirst().orElse("");
     }
 
     /** Returns Markdown paragraphs with the reason, the conflicting changes and the failing lines. */
     String formatParagraphs() {
-        return formatCode(Ascii.truncate(verdict.message(), MAX_REASON_LENGTH, "..."))
+        return formatCode(formatReason())
                 + describeConflict().map(conflict -> "It " + conflict + ".\n\n").orElse("")
                 + Optional.ofNullable(verdict.build())
                         .map(queue::readBuildLog)
                         .map(this::formatFailingLines)
                         .orElse("");
+    }
+
+    /** A message can quote a build, a hook or a target command. A public repository gets only mergeq's own words, and paths. */
+    private String formatReason() {
+        String message = Ascii.truncate(verdict.message(), MAX_REASON_LENGTH, "...");
+        String publicReason = switch (verdict.reason()) {
+            case MERGE_CONFLICT, EMPTY_DIFF, PARENT_NOT_LANDED, INVALID_JOB_FILE -> message;
+            case BUILD_FAILED, BUILDS_LOST -> message.split(": ", 2)[0];
+            case PUSH_REJECTED -> "a hook or rule of the repository declined the push";
+            default -> Ascii.toLowerCase(verdict.reason().name()).replace('_', ' ');
+        };
+        if (publicReason.equals(message) || host.isPrivate()) {
+            return message;
+        }
+        List<String> locations = listLocations(message, /* needsLine= */ false);
+        return publicReason + (locations.isEmpty() ? "" : ": " + String.join(", ", locations));
+    }
+
+    /** Returns the files of the built tree that {@code text} names, with their line numbers and without a checkout's directory. */
+    private List<String> listLocations(String text, boolean needsLine) {
+        List<MatchResult> matches = FILE_AND_LINE
+                .matcher(text)
+                .results()
+                .filter(match -> !needsLine || match.group(2) != null)
+                .toList();
+        Set<String> files;
+        try {
+            files = queue.getRepository()
+                    .selectFiles(
+                            commit,
+                            matches.stream()
+                                    .flatMap(FailureText::streamPathSuffixes)
+                                    .distinct()
+                                    .toList());
+        } catch (CodeHostException e) {
+            // The verdict is published without them, also if its commit no longer exists.
+            return List.of();
+        }
+        return matches.stream()
+                .flatMap(match -> streamPathSuffixes(match)
+                        .filter(files::contains)
+                        .limit(1)
+                        .map(path -> match.group(2) == null ? path : path + ":" + match.group(2)))
+                .distinct()
+                .toList();
+    }
+
+    private static Stream<String> streamPathSuffixes(MatchResult match) {
+        List<String> names = Splitter.on('/').omitEmptyStrings().splitToList(match.group(1));
+        return IntStream.range(Math.max(0, names.size() - MAX_PATH_DEPTH), names.size())
+                .mapToObj(start -> String.join("/", names.subList(start, names.size())));
     }
 
     private Optional<String> describeConflict() {
@@ -61,11 +119,7 @@ record FailureText(CodeHost host, PullRequestQueue queue, Verdict.Failed verdict
         if (host.isPrivate()) {
             return "The failing lines:\n\n" + formatCode(String.join("\n", lines));
         }
-        String locations = lines.stream()
-                .flatMap(line -> FILE_AND_LINE.matcher(line).results())
-                .map(match -> match.group().replace("[", ""))
-                .distinct()
-                .collect(Collectors.joining("\n"));
+        String locations = String.join("\n", listLocations(String.join("\n", lines), /* needsLine= */ true));
         return "The log is not quoted, because the repository is public."
                 + (locations.isEmpty() ? "\n\n" : " Its errors are at:\n\n" + formatCode(locations));
     }

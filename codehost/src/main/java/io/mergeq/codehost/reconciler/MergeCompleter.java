@@ -2,74 +2,121 @@ package io.mergeq.codehost.reconciler;
 
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
-import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.PullRequest;
-import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Does what follows a merge: it retargets the children, marks the pull request as merged, and deletes its branch. */
 record MergeCompleter(
-        CodeHost host, PullRequestQueue queue, AdmissionRules rules, StackResolver stacks, StatusReporter reporter) {
+        CodeHost host,
+        PullRequestQueue queue,
+        AdmissionRules rules,
+        StackResolver stacks,
+        StatusReporter reporter,
+        OptionalSteps steps) {
     private static final Logger LOGGER = LoggerFactory.getLogger(MergeCompleter.class);
 
-    /** Returns false if the call must be repeated. The status is written last, and makes later calls do nothing. */
+    /** Returns false if the call must be repeated. The final status is written last, and makes later calls do nothing. */
     boolean completeMerge(PullRequest pullRequest, QueueEntry entry, String landedCommit) {
-        CommitStatus shown = pullRequest.status();
-        if (!pullRequest.open() && shown != null && shown.state() == CommitStatus.State.SUCCESS) {
+        if (!pullRequest.open() && StatusReporter.showsCompletedLanding(pullRequest)) {
             return true;
         }
-        String branch = pullRequest.headBranch();
-        CodeHost.BranchUsage usage =
-                branch == null ? CodeHost.BranchUsage.NONE : host.readBranchUsage(pullRequest, branch);
-        // This comes first: the host's record of the branch ends with the merge, so later approvals against it cannot
-        // count.
-        boolean allRetargeted = true;
-        for (long number : usage.childNumbers()) {
-            allRetargeted &= retargetChild(number);
-        }
         try {
-            if (pullRequest.open() && !host.markMerged(pullRequest, landedCommit)) {
+            if (pullRequest.open()) {
+                // This comes first: the host's record of the branch ends with the merge, so later approvals against it
+                // cannot count.
+                retargetChildrenEarly(pullRequest);
+                if (!host.markMerged(pullRequest, landedCommit)) {
+                    return false;
+                }
+            }
+            if (!releaseBranch(pullRequest.toClosed(), entry)) {
                 return false;
             }
         } catch (CodeHostException e) {
-            reporter.reportVerdict(pullRequest, entry);
+            reporter.reportIncompleteLanding(pullRequest, entry, landedCommit);
             throw e;
-        }
-        if (branch != null && usage.deletable() && allRetargeted) {
-            deleteBranch(branch);
         }
         reporter.reportVerdict(pullRequest, entry);
         return true;
     }
 
-    /** Returns whether pull request {@code number} no longer targets the branch. A failure does not delay its parent. */
-    private boolean retargetChild(long number) {
+    /** A failure does not delay the parent, because {@link #releaseBranch} repeats this. */
+    private void retargetChildrenEarly(PullRequest pullRequest) {
         try {
-            Optional<PullRequest> child = rules.readPullRequest(number);
-            if (child.isEmpty()) {
-                return true;
-            }
-            // Retargeting can delete the record of a force-push.
-            queue.listPendingEntries().stream()
-                    .filter(entry -> entry.origin().number() == number)
-                    .forEach(entry -> rules.findWithdrawalReason(entry, child.get())
-                            .ifPresent(reason -> rules.withdrawChange(entry.id(), reason)));
-            return stacks.tryRetarget(child.get()).isEmpty();
+            readBranchUsage(pullRequest).childNumbers().forEach(this::retargetChild);
         } catch (CodeHostException e) {
-            LOGGER.warn("Pull request {} keeps its base until it is queued: {}", number, e.getMessage());
-            return false;
+            LOGGER.warn(
+                    "The children of pull request {} keep their base for now: {}",
+                    pullRequest.number(),
+                    e.getMessage());
         }
     }
 
-    private void deleteBranch(String branch) {
-        try {
-            host.deleteBranch(branch);
-        } catch (CodeHostException e) {
-            if (e.isTransient()) {
-                throw e;
+    /** Deletes the branch if a read after the merge finds it unused. Returns false if the call must be repeated. */
+    private boolean releaseBranch(PullRequest pullRequest, QueueEntry entry) {
+        String branch = pullRequest.headBranch();
+        CodeHost.BranchUsage usage = readBranchUsage(pullRequest);
+        Set<Boolean> results =
+                usage.childNumbers().stream().map(this::retargetChild).collect(Collectors.toSet());
+        if (!results.isEmpty()) {
+            if (results.contains(false)) {
+                return false;
             }
-            LOGGER.warn("Branch {} is not deleted: {}", branch, e.getMessage());
+            usage = readBranchUsage(pullRequest);
         }
+        if (branch != null
+                && usage.deletable()
+                && usage.childNumbers().isEmpty()
+                && !deleteBranch(branch, entry.commit())) {
+            usage = readBranchUsage(pullRequest);
+        }
+        if (usage.moved()) {
+            reporter.commentOnRemainingCommits(entry);
+        }
+        return true;
+    }
+
+    private CodeHost.BranchUsage readBranchUsage(PullRequest pullRequest) {
+        String branch = pullRequest.headBranch();
+        return branch == null
+                ? CodeHost.BranchUsage.NONE
+                : steps.callStep("the read of branch " + branch, () -> host.readBranchUsage(pullRequest, branch))
+                        .orElse(CodeHost.BranchUsage.NONE);
+    }
+
+    /** Returns false if the call must be repeated. */
+    private boolean retargetChild(long number) {
+        return steps.callStep(
+                        "the new base of pull request " + number,
+                        () -> rules.readPullRequest(number)
+                                .map(this::retargetPullRequest)
+                                .orElse(true))
+                .orElse(true);
+    }
+
+    private boolean retargetPullRequest(PullRequest child) {
+        // Retargeting can delete the record of a force-push, so a withdrawal must precede it.
+        for (QueueEntry entry : queue.listPendingEntries()) {
+            if (entry.origin().number() == child.number()
+                    && rules.findWithdrawalReason(entry, child)
+                            .filter(reason -> !rules.withdrawChange(entry.id(), child, reason))
+                            .isPresent()) {
+                return false;
+            }
+        }
+        stacks.tryRetarget(child)
+                .ifPresent(reason -> LOGGER.warn("Pull request {} keeps its base: {}", child.number(), reason));
+        return true;
+    }
+
+    private boolean deleteBranch(String branch, String commit) {
+        return steps.callStep(
+                        "the deletion of branch " + branch,
+                        () -> host.tryDeleteBranch(branch, commit)
+                                || queue.getRepository().deleteBranch(branch, commit))
+                .orElse(false);
     }
 }

@@ -19,6 +19,10 @@ import org.slf4j.LoggerFactory;
 
 /** Reads pull requests again just before their changes land, so that safety depends on neither webhooks nor polling. */
 public final class PreLandingReview {
+    /** Cancels a change that was submitted as a branch. */
+    public static final String BRANCH_CANCELLATION_ACTOR =
+            QueueEntry.WITHDRAWAL_ACTOR_PREFIX + "only pull requests can land";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(PreLandingReview.class);
     private static final Duration RETARGET_RETRY_DELAY = Duration.ofSeconds(15);
 
@@ -46,23 +50,29 @@ public final class PreLandingReview {
         });
         List<QueueEntry> entries = new ArrayList<>();
         for (ChangeId id : changes) {
-            queue.findEntry(id)
-                    .ifPresentOrElse(entries::add, () -> rules.withdrawChange(id, "only pull requests can land"));
+            queue.findEntry(id).ifPresentOrElse(entries::add, () -> queue.cancelChange(id, BRANCH_CANCELLATION_ACTOR));
         }
         PullRequestReader.Result result = reader.readSkippingUnreadable(
                 Lists.transform(entries, entry -> entry.origin().number()));
         Set<ChangeId> blockedChanges = new HashSet<>(changes);
         for (QueueEntry entry : entries) {
-            if (prepareEntry(entry, result, changes)) {
-                blockedChanges.remove(entry.id());
+            try {
+                if (prepareEntry(entry, result)) {
+                    blockedChanges.remove(entry.id());
+                }
+            } catch (CodeHostException e) {
+                LOGGER.warn(
+                        "Pull request {} waits until it can be checked: {}",
+                        entry.origin().number(),
+                        e.getMessage());
             }
         }
         return blockedChanges;
     }
 
-    /** Cancels or retargets the pull request if necessary, and returns whether it may land together with {@code changes}. */
-    private boolean prepareEntry(QueueEntry entry, PullRequestReader.Result result, List<ChangeId> changes) {
-        if (!confirmEntry(entry, result)) {
+    /** Cancels or retargets the pull request if necessary, and returns whether it may land. */
+    private boolean prepareEntry(QueueEntry entry, PullRequestReader.Result result) {
+        if (!confirmEntry(entry, result) || awaitsParent(entry)) {
             return false;
         }
         long number = entry.origin().number();
@@ -70,9 +80,7 @@ public final class PreLandingReview {
         if (rules.targetsDefaultBranch(pullRequest)) {
             return true;
         }
-        if (retargetFailures.getIfPresent(number) != null
-                || changes.stream()
-                        .anyMatch(id -> id.value().equals(entry.origin().baseChangeId()))) {
+        if (retargetFailures.getIfPresent(number) != null) {
             return false;
         }
         // After the push, hosts refuse the new base. It can also bring further requirements, such as code owners.
@@ -84,8 +92,22 @@ public final class PreLandingReview {
             retargetFailures.put(number, e);
             return false;
         }
-        refusal.ifPresent(reason -> rules.withdrawChange(entry.id(), reason));
-        return refusal.isEmpty() && confirmEntry(entry, reader.readSkippingUnreadable(List.of(number)));
+        if (refusal.isPresent()) {
+            rules.withdrawChange(entry.id(), pullRequest, refusal.get());
+            return false;
+        }
+        PullRequestReader.Result retargeted = reader.readSkippingUnreadable(List.of(number));
+        return confirmEntry(entry, retargeted)
+                && rules.targetsDefaultBranch(
+                        Objects.requireNonNull(retargeted.pullRequests().get(number)));
+    }
+
+    private boolean awaitsParent(QueueEntry entry) {
+        String parentId = entry.origin().baseChangeId();
+        return parentId != null
+                && queue.findEntry(new ChangeId(parentId))
+                        .filter(QueueEntry::isLanded)
+                        .isEmpty();
     }
 
     private boolean confirmEntry(QueueEntry entry, PullRequestReader.Result result) {
@@ -95,7 +117,8 @@ public final class PreLandingReview {
         }
         Optional<String> reason =
                 rules.findWithdrawalReason(entry, result.pullRequests().get(number));
-        reason.ifPresent(text -> rules.withdrawChange(entry.id(), text));
+        reason.ifPresent(
+                text -> rules.withdrawChange(entry.id(), result.pullRequests().get(number), text));
         return reason.isEmpty();
     }
 }

@@ -34,6 +34,8 @@ public interface PullRequestQueue {
     /** One use of the control for urgency. */
     record UrgencyControl(boolean urgent, String actor) {}
 
+    PullRequestRepository getRepository();
+
     /** Returns whether any pending or final change has {@code id}. */
     boolean containsChange(ChangeId id);
 

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /** Reads batches of pull requests so that one which the host cannot return does not fail the others. Thread-safe. */
 public final class PullRequestReader {
-    /** Further failures count as an outage of the host, because isolating each would exhaust its rate limit. */
+    /** One call isolates at most this many, and then throws. The next call skips them, and isolates further ones. */
     static final int MAX_UNREADABLE_COUNT = 16;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(PullRequestReader.class);
@@ -46,7 +46,7 @@ public final class PullRequestReader {
                 .filter(number -> !unreadableNumbers.contains(number))
                 .toList();
         if (!batch.isEmpty()) {
-            readBatch(batch, result);
+            readBatch(batch, result, new HashSet<>());
         }
         return result;
     }
@@ -56,12 +56,12 @@ public final class PullRequestReader {
         List<Long> retriedNumbers =
                 numbers.stream().filter(unreadableNumbers::contains).toList();
         Result result = readSkippingUnreadable(numbers);
-        retriedNumbers.forEach(number -> readBatch(List.of(number), result));
+        retriedNumbers.forEach(number -> readBatch(List.of(number), result, new HashSet<>()));
         return result;
     }
 
     /** Adds {@code numbers} to {@code result}, and bisects them after a failure. */
-    private void readBatch(List<Long> numbers, Result result) {
+    private void readBatch(List<Long> numbers, Result result, Set<Long> isolatedNumbers) {
         try {
             result.pullRequests().putAll(host.readPullRequests(numbers));
             numbers.forEach(result.failedNumbers()::remove);
@@ -70,15 +70,17 @@ public final class PullRequestReader {
             if (unreadableNumbers.containsAll(numbers)) {
                 return;
             }
-            if (unreadableNumbers.size() >= MAX_UNREADABLE_COUNT) {
+            if (isolatedNumbers.size() >= MAX_UNREADABLE_COUNT) {
                 throw e;
             }
             host.requireAvailability();
             if (numbers.size() == 1) {
                 LOGGER.warn("Pull request {} waits until it can be read: {}", numbers.get(0), e.getMessage());
                 unreadableNumbers.addAll(numbers);
+                isolatedNumbers.addAll(numbers);
             } else {
-                Lists.partition(numbers, (numbers.size() + 1) / 2).forEach(half -> readBatch(half, result));
+                Lists.partition(numbers, (numbers.size() + 1) / 2)
+                        .forEach(half -> readBatch(half, result, isolatedNumbers));
             }
         }
     }

@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commit the head commit that was submitted
  * @param ownCommits its commits that were neither on the mainline nor in an earlier change
+ * @param stackParent the change that it was built on top of, or null
  * @param verdict null while the change is pending
  */
 public record QueueEntry(
         ChangeId id,
         String commit,
         List<String> ownCommits,
+        @Nullable ChangeId stackParent,
         PullRequestOrigin origin,
         @Nullable Verdict verdict) {
     /** Starts the actor of a cancellation that the state of the pull request caused. No user name has a space. */

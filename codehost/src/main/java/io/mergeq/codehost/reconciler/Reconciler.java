@@ -6,6 +6,7 @@ import io.mergeq.codehost.PullRequest;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
+import io.mergeq.git.CommitFiles;
 import io.mergeq.git.PullRequestOrigin;
 import java.util.List;
 import java.util.Objects;
@@ -45,11 +46,12 @@ final class Reconciler {
         this.host = host;
         this.queue = queue;
         this.rules = new AdmissionRules(host, queue);
-        this.reporter = new StatusReporter(host, queue, config);
+        OptionalSteps steps = new OptionalSteps();
+        this.reporter = new StatusReporter(host, queue, config, steps);
         this.progress = new ProgressReporter(host, queue, reporter);
-        this.urgency = new UrgencyReconciler(host, queue, CodeHostConfig.formatUrgentLabel(config.label()));
+        this.urgency = new UrgencyReconciler(host, queue, CodeHostConfig.formatUrgentLabel(config.label()), steps);
         this.stacks = new StackResolver(queue, rules);
-        this.completer = new MergeCompleter(host, queue, rules, stacks, reporter);
+        this.completer = new MergeCompleter(host, queue, rules, stacks, reporter, steps);
         this.submissionLimiter = RateLimiter.create(host.getReadLimits().submissionsPerSecond());
     }
 
@@ -69,7 +71,7 @@ final class Reconciler {
                 progress.reportProgress(pullRequest, latest.id());
                 return Outcome.QUEUED;
             }
-            if (!rules.withdrawChange(latest.id(), reason.get())) {
+            if (!rules.withdrawChange(latest.id(), pullRequest, reason.get())) {
                 return Outcome.INCOMPLETE;
             }
         } else if (latest != null && pullRequest != null && !latest.isWithdrawn()) {
@@ -123,7 +125,7 @@ final class Reconciler {
         if (labelEvent == null) {
             reporter.reportRemoval(
                     pullRequest,
-                    rules.findUnmetCondition(pullRequest, List.of()).orElseThrow());
+                    rules.findUnmetCondition(pullRequest, List.of(), null).orElseThrow());
             return Outcome.FINISHED;
         }
         boolean stacked = !rules.targetsDefaultBranch(pullRequest);
@@ -143,11 +145,16 @@ final class Reconciler {
         List<String> approvers = parent == null || hasIntermediateCommits
                 ? List.of()
                 : stacks.listVerifiedApprovers(pullRequest, parent);
+        String baseChangeId = parent != null && (stacked || !approvers.isEmpty())
+                ? parent.id().value()
+                : null;
         Optional<String> unmetCondition = stacked && parent == null
                 ? Optional.of(rules.describeWrongBase(pullRequest))
                 : rules.describeUnsupportedRules()
-                        .or(() -> rules.findUnmetCondition(pullRequest, approvers))
-                        .or(() -> describeContainingEntry(pullRequest));
+                        .or(() -> rules.findUnmetCondition(
+                                pullRequest, approvers, selectEqualAttempt(pullRequest, previous, baseChangeId)))
+                        .or(() -> describeContainingEntry(pullRequest))
+                        .or(() -> copyLfsObjects(pullRequest));
         Optional<String> refusal = unmetCondition.or(() -> {
             PullRequestOrigin origin = new PullRequestOrigin(
                     pullRequest.number(),
@@ -156,9 +163,7 @@ final class Reconciler {
                     pullRequest.author(),
                     pullRequest.headBranch(),
                     labelEvent.id(),
-                    parent != null && (stacked || !approvers.isEmpty())
-                            ? parent.id().value()
-                            : null,
+                    baseChangeId,
                     stacks.computeHistoryStart(pullRequest),
                     approvers);
             submissionLimiter.acquire();
@@ -174,13 +179,40 @@ final class Reconciler {
             return unmetCondition.isPresent() ? Outcome.WAITING : Outcome.INCOMPLETE;
         }
         if (queue.findEntry(id)
-                .filter(entry -> entry.isPending() && (approvers.isEmpty() || !entry.hasIntermediateCommits()))
+                .filter(entry -> entry.isPending()
+                        && rules.findWithdrawalReason(entry, pullRequest).isEmpty())
                 .isEmpty()) {
             return Outcome.INCOMPLETE;
         }
         urgency.reconcileUrgency(pullRequest, id, previous);
         progress.reportProgress(pullRequest, id);
         return Outcome.QUEUED;
+    }
+
+    /** Returns {@code previous} if a further attempt would have the same own diff. Only a submission computes that diff. */
+    private @Nullable QueueEntry selectEqualAttempt(
+            PullRequest pullRequest, @Nullable QueueEntry previous, @Nullable String baseChangeId) {
+        if (previous == null
+                || !previous.commit().equals(pullRequest.headCommit())
+                || !AdmissionRules.isRequestedBy(previous, pullRequest)
+                || !Objects.equals(previous.origin().baseChangeId(), baseChangeId)) {
+            return null;
+        }
+        ChangeId stackParent = previous.stackParent();
+        return stackParent == null
+                        || queue.findEntry(stackParent)
+                                .filter(QueueEntry::isPendingOrLanded)
+                                .isPresent()
+                ? previous
+                : null;
+    }
+
+    /** The host's merge button copies a fork's LFS objects, but a push does not. Returns the reason if that is impossible. */
+    private Optional<String> copyLfsObjects(PullRequest pullRequest) {
+        List<CommitFiles.LfsObject> objects = pullRequest.headBranch() == null
+                ? queue.getRepository().listLfsObjects(pullRequest.headCommit())
+                : List.of();
+        return objects.isEmpty() ? Optional.empty() : host.copyLfsObjects(pullRequest.number(), objects);
     }
 
     /** A pull request whose head is part of a pending change has nothing to land, unless that change does not land. */

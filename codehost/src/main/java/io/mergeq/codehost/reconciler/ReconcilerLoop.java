@@ -75,7 +75,7 @@ public final class ReconcilerLoop implements AutoCloseable {
         loop.repeatStep(loop::pollHost, loop.poller::getPollDelay);
         loop.repeatStep(loop.poller::sweepPullRequests, loop.scheduler::getSweepInterval);
         for (int index = 0; index < host.getReadLimits().threadCount(); index++) {
-            loop.repeatStep(loop::readBatch, host.getReadLimits()::minInterval);
+            loop.repeatStep(loop::readBatch, () -> host.getReadLimits().minInterval());
         }
         return loop;
     }

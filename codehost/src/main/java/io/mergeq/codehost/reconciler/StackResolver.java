@@ -49,7 +49,7 @@ final class StackResolver {
     /** Returns the pending or landed change whose branch {@code pullRequest} targets, or targeted at its latest such approval. */
     Optional<QueueEntry> findParent(PullRequest pullRequest) {
         if (rules.targetsDefaultBranch(pullRequest)) {
-            return rules.listStackedApprovals(pullRequest).stream()
+            return rules.approvals().listStackedApprovals(pullRequest).stream()
                     .max(Comparator.comparingLong(BranchRules.Review::time))
                     .map(BranchRules.Review::baseBranch)
                     .flatMap(name -> streamEntries(name)
@@ -69,7 +69,7 @@ final class StackResolver {
 
     /** Returns the users whose approvals of {@code pullRequest} omitted only commits that {@code parent} contains. */
     List<String> listVerifiedApprovers(PullRequest pullRequest, QueueEntry parent) {
-        return rules.listStackedApprovals(pullRequest).stream()
+        return rules.approvals().listStackedApprovals(pullRequest).stream()
                 .filter(review -> verifyApproval(review, parent))
                 .map(BranchRules.Review::user)
                 .toList();

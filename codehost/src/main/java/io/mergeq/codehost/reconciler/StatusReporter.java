@@ -4,7 +4,6 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
 import io.mergeq.codehost.CodeHost;
-import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.config.CodeHostConfig;
@@ -13,21 +12,20 @@ import io.mergeq.core.queue.Verdict;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Words the statuses and comments of pull requests, and writes those that differ from what the host shows. */
 final class StatusReporter {
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(StatusReporter.class);
     private static final int LOCK_COUNT = 1_024;
 
     private static final String WAITING_PREFIX = "Not queued yet: ";
+    private static final String INCOMPLETE_SUFFIX = "; the update of the pull request or its branch will be repeated";
     private static final Duration CACHE_RETENTION = Duration.ofDays(1);
 
     private final CodeHost host;
     private final PullRequestQueue queue;
     private final CodeHostConfig config;
+    private final OptionalSteps steps;
 
     /** A status belongs to a commit. Without this, two waiting pull requests with one head would overwrite it at every poll. */
     private final Cache<Long, String> waitingReasonsByNumber =
@@ -39,7 +37,8 @@ final class StatusReporter {
 
     private final Striped<Lock> locksByNumber = Striped.lock(LOCK_COUNT);
 
-    StatusReporter(CodeHost host, PullRequestQueue queue, CodeHostConfig config) {
+    StatusReporter(CodeHost host, PullRequestQueue queue, CodeHostConfig config, OptionalSteps steps) {
+        this.steps = steps;
         this.host = host;
         this.queue = queue;
         this.config = config;
@@ -96,33 +95,46 @@ final class StatusReporter {
         if (pullRequest.headCommit().equals(entry.commit()) || reportedFormerHeads.getIfPresent(entry.id()) != null) {
             return;
         }
-        try {
-            if (queue.listPendingEntries().stream()
-                    .noneMatch(other -> other.commit().equals(entry.commit()))) {
-                CommitStatus queued =
-                        new CommitStatus(CommitStatus.State.PENDING, "Queued", formatChangeUrl(entry.id()));
-                reportVerdict(pullRequest.withStatus(entry.commit(), queued), entry);
-            }
-        } catch (CodeHostException e) {
-            if (e.isTransient()) {
-                throw e;
-            }
-            LOGGER.warn("The former head {} keeps its status: {}", entry.commit(), e.getMessage());
+        if (queue.listPendingEntries().stream()
+                .noneMatch(other -> other.commit().equals(entry.commit()))) {
+            CommitStatus queued = new CommitStatus(CommitStatus.State.PENDING, "Queued", formatChangeUrl(entry.id()));
+            reportVerdict(pullRequest.withStatus(entry.commit(), queued), entry);
         }
         reportedFormerHeads.put(entry.id(), true);
     }
 
+    static boolean showsCompletedLanding(PullRequest pullRequest) {
+        CommitStatus shown = pullRequest.status();
+        return shown != null
+                && shown.state() == CommitStatus.State.SUCCESS
+                && !shown.description().endsWith(INCOMPLETE_SUFFIX);
+    }
+
+    void reportIncompleteLanding(PullRequest pullRequest, QueueEntry entry, String landedCommit) {
+        writeStatus(
+                pullRequest,
+                CommitStatus.State.SUCCESS,
+                "Landed as " + landedCommit + INCOMPLETE_SUFFIX,
+                formatChangeUrl(entry.id()));
+    }
+
     /** Shows the verdict of {@code entry}, unless the head has moved to a commit to which it does not apply. */
     void reportVerdict(PullRequest pullRequest, QueueEntry entry) {
-        if (!pullRequest.headCommit().equals(entry.commit())) {
-            return;
+        if (pullRequest.headCommit().equals(entry.commit())) {
+            steps.runStep("the status of " + entry.id(), () -> writeVerdict(pullRequest, entry));
         }
+    }
+
+    private void writeVerdict(PullRequest pullRequest, QueueEntry entry) {
         String url = formatChangeUrl(entry.id());
         if (entry.verdict() instanceof Verdict.Landed landed) {
             writeStatus(pullRequest, CommitStatus.State.SUCCESS, "Landed as " + landed.commit(), url);
         } else if (entry.verdict() instanceof Verdict.Failed failed) {
             writeStatus(
-                    pullRequest, CommitStatus.State.FAILURE, new FailureText(host, queue, failed).formatStatus(), url);
+                    pullRequest,
+                    CommitStatus.State.FAILURE,
+                    new FailureText(host, queue, entry.commit(), failed).formatStatus(),
+                    url);
         } else if (entry.verdict() instanceof Verdict.Cancelled cancelled) {
             String actor = cancelled.actor();
             String description = actor.startsWith(QueueEntry.WITHDRAWAL_ACTOR_PREFIX)
@@ -134,12 +146,27 @@ final class StatusReporter {
 
     /** Explains in a comment why the final {@code entry} leaves its pull request open. */
     void commentOnVerdict(QueueEntry entry) {
+        steps.runStep("the comment on " + entry.id(), () -> writeComment(entry));
+    }
+
+    /** Says that the branch of the merged pull request of {@code entry} has further commits. */
+    void commentOnRemainingCommits(QueueEntry entry) {
+        steps.runStep(
+                "the comment on " + entry.id(),
+                () -> host.addCommentOnce(
+                        entry.origin().number(),
+                        entry.id() + " branch",
+                        "Commit " + entry.commit()
+                                + " landed. The commits that were pushed meanwhile did not land, and remain on the branch. Open another pull request for them."));
+    }
+
+    private void writeComment(QueueEntry entry) {
         String link = "[" + entry.id() + "](" + formatChangeUrl(entry.id()) + ")";
         String text;
         if (entry.verdict() instanceof Verdict.Failed failed) {
 
             text = "Commit " + entry.commit() + " failed in the merge queue:\n\n"
-                    + new FailureText(host, queue, failed).formatParagraphs() + "See " + link
+                    + new FailureText(host, queue, entry.commit(), failed).formatParagraphs() + "See " + link
                     + (failed.build() == null ? "." : " for the log of build " + failed.build() + ".");
         } else if (entry.verdict() instanceof Verdict.Cancelled cancelled) {
             text = "`" + cancelled.actor() + "` cancelled " + link + " in the merge queue.";

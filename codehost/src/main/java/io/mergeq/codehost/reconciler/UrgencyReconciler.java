@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Makes a change urgent while its pull request has the label for that, and carries urgency over a push. Each addition of the label
  * is applied once, under an actor that names it, so a later {@code mergeq urgent --clear} stays in effect, also after a failover.
  */
-record UrgencyReconciler(CodeHost host, PullRequestQueue queue, String labelName) {
+record UrgencyReconciler(CodeHost host, PullRequestQueue queue, String labelName, OptionalSteps steps) {
     /** No user name has a space. */
     private static final String LABEL_ACTOR_PREFIX = "the label ";
 
@@ -39,11 +39,13 @@ record UrgencyReconciler(CodeHost host, PullRequestQueue queue, String labelName
                 queue.applyUrgencyControl(id, control);
                 return;
             }
-            host.addCommentOnce(
-                    pullRequest.number(),
-                    "urgent " + label.eventId(),
-                    "The label `" + labelName + "` has no effect, because `" + label.user()
-                            + "` is not an administrator of the repository. An administrator can remove it and add it again.");
+            steps.runStep(
+                    "the comment on the urgency of " + id,
+                    () -> host.addCommentOnce(
+                            pullRequest.number(),
+                            "urgent " + label.eventId(),
+                            "The label `" + labelName + "` has no effect, because `" + label.user()
+                                    + "` is not an administrator of the repository. An administrator can remove it and add it again."));
         }
         if (findActiveControl(controls).filter(UrgencyReconciler::isFromLabel).isPresent()) {
             queue.applyUrgencyControl(id, new UrgencyControl(false, LABEL_ACTOR_PREFIX + labelName + ", removed"));

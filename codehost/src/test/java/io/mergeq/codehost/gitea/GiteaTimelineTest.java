@@ -3,6 +3,7 @@ package io.mergeq.codehost.gitea;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableSortedMap;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.PullRequest;
 import java.util.ArrayList;
@@ -21,10 +22,13 @@ class GiteaTimelineTest {
     @Test
     void historyCoversNoApprovalUntilTheLatestPushIsOnRecord() {
         addEvent("pull_push", "mei", PUSH);
-        assertThat(computeHistory("dropped")).isEqualTo(new PullRequest.HeadHistory(0, 1, Long.MAX_VALUE));
+        assertThat(computeHistory("dropped"))
+                .isEqualTo(new PullRequest.HeadHistory(0, 1, Long.MAX_VALUE, ImmutableSortedMap.of(1L, "dropped")));
         assertThat(computeHistory("kept").endTime()).isZero();
         addEvent("pull_push", "mei", FORCE_PUSH);
-        assertThat(computeHistory("kept")).isEqualTo(new PullRequest.HeadHistory(2, 2, Long.MAX_VALUE));
+        assertThat(computeHistory("kept"))
+                .isEqualTo(new PullRequest.HeadHistory(
+                        2, 2, Long.MAX_VALUE, ImmutableSortedMap.of(1L, "dropped", 2L, "kept")));
     }
 
     @ParameterizedTest
@@ -34,7 +38,17 @@ class GiteaTimelineTest {
         addEvent("change_target_branch", user, "");
         addEvent("pull_push", user, PUSH);
         assertThat(computeHistory("dropped"))
-                .isEqualTo(new PullRequest.HeadHistory(expectedRewriteTime, 2, Long.MAX_VALUE));
+                .isEqualTo(new PullRequest.HeadHistory(
+                        expectedRewriteTime, 2, Long.MAX_VALUE, ImmutableSortedMap.of(3L, "dropped")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"change_target_branch, mei, true", "reopen, mei, true", "change_target_branch, bot, false"})
+    void userWhoRetargetsOrReopensMayHaveReplacedTheBase(String type, String user, boolean expectedReplaced) {
+        addEvent("review", "ada", "");
+        addEvent(type, user, "");
+        assertThat(new GiteaTimeline(events).hasReplacedBase(1, "bot")).isEqualTo(expectedReplaced);
+        assertThat(new GiteaTimeline(events).hasReplacedBase(3, "bot")).isFalse();
     }
 
     private PullRequest.HeadHistory computeHistory(String headCommit) {

@@ -10,6 +10,7 @@ import io.mergeq.codehost.MergedPullRequest;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.config.Token;
+import io.mergeq.git.CommitFiles;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +37,12 @@ final class InMemoryCodeHost implements CodeHost {
         String unmetRequirement;
         String unmetRequirementAfterRetargeting;
         boolean refusesRetargeting;
+        boolean fromFork;
+        boolean branchMoved;
+        boolean requiresCodeOwners;
+        int commentStatus;
+        String lfsRefusal;
+        Runnable mergeListener = () -> {};
         CommitStatus status;
         final Map<String, String> commentsByKey = new HashMap<>();
     }
@@ -43,7 +50,7 @@ final class InMemoryCodeHost implements CodeHost {
     final Map<Long, State> statesByNumber = new HashMap<>();
     final Set<Long> unreadableNumbers = ConcurrentHashMap.newKeySet();
     final List<String> unsupportedRules = new ArrayList<>();
-    final List<String> deletedBranches = new ArrayList<>();
+
     final Map<String, CommitStatus> statusesByCommit = new HashMap<>();
     boolean available = true;
     boolean isPrivate = true;
@@ -113,7 +120,7 @@ final class InMemoryCodeHost implements CodeHost {
                         state.open,
                         false,
                         state.base,
-                        "branch-" + number,
+                        state.fromFork ? null : "branch-" + number,
                         state.headCommit,
                         state.open ? state.labelEvent : null,
                         state.urgentLabel,
@@ -130,7 +137,12 @@ final class InMemoryCodeHost implements CodeHost {
                 : new PullRequest.Requirements(
                         state.reviews,
                         reviews -> Optional.ofNullable(new BranchRules(1, List.of())
-                                .findUnmetRequirement(state.headCommit, false, reviews, List.of())));
+                                .findUnmetRequirement(state.headCommit, false, reviews, List.of())),
+                        false,
+                        state.requiresCodeOwners
+                                ? (owner, approvals) ->
+                                        approvals.stream().anyMatch(review -> owner.equals("@" + review.user()))
+                                : null);
     }
 
     @Override
@@ -140,16 +152,20 @@ final class InMemoryCodeHost implements CodeHost {
 
     @Override
     public BranchUsage readBranchUsage(PullRequest pullRequest, String branch) {
-        return new BranchUsage(
-                List.copyOf(Maps.filterValues(
-                                statesByNumber, state -> state.base.name().equals(branch))
-                        .keySet()),
-                true);
+        return statesByNumber.get(pullRequest.number()).branchMoved
+                ? BranchUsage.MOVED
+                : new BranchUsage(
+                        List.copyOf(Maps.filterValues(
+                                        statesByNumber,
+                                        state -> state.base.name().equals(branch))
+                                .keySet()),
+                        true,
+                        false);
     }
 
     @Override
-    public void deleteBranch(String branch) {
-        deletedBranches.add(branch);
+    public Optional<String> copyLfsObjects(long number, List<CommitFiles.LfsObject> objects) {
+        return Optional.ofNullable(statesByNumber.get(number).lfsRefusal);
     }
 
     @Override
@@ -177,6 +193,10 @@ final class InMemoryCodeHost implements CodeHost {
 
     @Override
     public void addCommentOnce(long number, String key, String markdown) {
+        int status = statesByNumber.get(number).commentStatus;
+        if (status != 0) {
+            throw new CodeHostException("the issue is locked", status);
+        }
         applyWrite(number, state -> state.commentsByKey.putIfAbsent(key, markdown));
     }
 
@@ -199,6 +219,7 @@ final class InMemoryCodeHost implements CodeHost {
     @Override
     public boolean markMerged(PullRequest pullRequest, String landedCommit) {
         applyWrite(pullRequest.number(), state -> state.open = false);
+        statesByNumber.get(pullRequest.number()).mergeListener.run();
         return true;
     }
 

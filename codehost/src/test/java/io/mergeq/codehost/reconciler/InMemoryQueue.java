@@ -6,6 +6,8 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.mergeq.codehost.reconciler.PullRequestQueue.Phase;
+import io.mergeq.codehost.reconciler.PullRequestQueue.Progress;
+import io.mergeq.codehost.reconciler.PullRequestQueue.UrgencyControl;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
@@ -28,10 +30,18 @@ final class InMemoryQueue implements PullRequestQueue {
     final ListMultimap<ChangeId, UrgencyControl> urgencyControls = ArrayListMultimap.create();
     Progress progress = new Progress(Phase.ADVANCING, "1 build is running.");
     String buildLog = "";
+    final InMemoryRepository repository = new InMemoryRepository();
+
+    @Override
+    public PullRequestRepository getRepository() {
+        return repository;
+    }
 
     void resolveChange(ChangeId id, Verdict verdict) {
         entriesById.compute(
-                id, (unused, entry) -> new QueueEntry(id, entry.commit(), entry.ownCommits(), entry.origin(), verdict));
+                id,
+                (unused, entry) ->
+                        new QueueEntry(id, entry.commit(), entry.ownCommits(), null, entry.origin(), verdict));
     }
 
     @Override
@@ -84,7 +94,7 @@ final class InMemoryQueue implements PullRequestQueue {
             ChangeId id, String commit, PullRequestOrigin origin, String submitter, String message) {
         List<String> ownCommits = new ArrayList<>(intermediateCommits);
         ownCommits.add(commit);
-        entriesById.putIfAbsent(id, new QueueEntry(id, commit, ownCommits, origin, null));
+        entriesById.putIfAbsent(id, new QueueEntry(id, commit, ownCommits, null, origin, null));
         return Optional.empty();
     }
 

@@ -15,10 +15,14 @@ import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
+import io.mergeq.git.CommitFiles;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -201,6 +205,134 @@ class ReconcilerTest {
     }
 
     @Test
+    void readablePullRequestIsReachedBehindAnyNumberOfUnreadableOnes() {
+        List<Long> numbers =
+                LongStream.rangeClosed(1, 20).map(index -> 21 - index).boxed().toList();
+        host.unreadableNumbers.addAll(numbers.subList(0, 19));
+        assertThatThrownBy(() -> reader.readSkippingUnreadable(numbers)).hasMessage("internal error");
+        assertThat(reader.readSkippingUnreadable(numbers).pullRequests()).containsOnlyKeys(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void childWaitsForAPendingParentThatIsNotInTheSamePush(boolean retargeted) {
+        InMemoryCodeHost.State child = openChild(false);
+        if (retargeted) {
+            child.base = pullRequest.base;
+        }
+        assertThat(review.findBlockedChanges(List.of(CHILD))).containsExactly(CHILD);
+        assertThat(child.base.name()).isEqualTo(retargeted ? "main" : "branch-1");
+        assertThat(queue.entriesById.get(CHILD).isPending()).isTrue();
+    }
+
+    @Test
+    void closedPullRequestIsCancelledOnlyAfterTheMainlineWasInspected() {
+        pullRequest.open = false;
+        queue.repository.inspected = false;
+        reconcileAfterFailover(1);
+        assertThat(review.findBlockedChanges(List.of(FIRST))).containsExactly(FIRST);
+        assertThat(queue.entriesById.get(FIRST).isPending()).isTrue();
+        queue.repository.inspected = true;
+        reconcileAfterFailover(1);
+        assertThat(queue.entriesById.get(FIRST).isWithdrawn()).isTrue();
+    }
+
+    @Test
+    void forkIsNotQueuedWithoutItsLfsObjects() {
+        InMemoryCodeHost.State fork = approveChild("main");
+        fork.fromFork = true;
+        fork.lfsRefusal = "its fork lacks an object";
+        queue.repository.lfsObjects.add(new CommitFiles.LfsObject("oid", 1));
+        reconcileAfterFailover(2);
+        assertThat(fork.status.description()).endsWith(fork.lfsRefusal);
+        assertThat(queue.entriesById).containsOnlyKeys(FIRST);
+    }
+
+    @Test
+    void approvalOfADiffThatHidesEditsIsVoidAndCausesOneAttempt() {
+        InMemoryCodeHost.State child = approveChild("main");
+        queue.repository.unshownPathsByTip.put("main", "users.py");
+        reconcileAfterFailover(2);
+        assertChildIsWithdrawn();
+        reconcileAfterFailover(2);
+        assertThat(queue.entriesById).containsOnlyKeys(FIRST, CHILD);
+        assertThat(child.status.description()).endsWith("does not show the edits to users.py");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, false", "6, true"})
+    void stackedApprovalIsComparedWithEachLaterTipOfTheParent(long pushTime, boolean expectedBlocked) {
+        InMemoryCodeHost.State parent = new InMemoryCodeHost.State();
+        parent.history = new PullRequest.HeadHistory(
+                0, 1, Long.MAX_VALUE, new TreeMap<>(Map.of(2L, "first", pushTime, parent.headCommit)));
+        host.statesByNumber.put(3L, parent);
+        reconcileAfterFailover(3);
+        queue.repository.unshownPathsByTip.put("first", "users.py");
+        approveChild("branch-3");
+        reconcileAfterFailover(2);
+        queue.resolveChange(new ChangeId("pr-3-1"), LANDED);
+        assertThat(review.findBlockedChanges(List.of(CHILD)).contains(CHILD)).isEqualTo(expectedBlocked);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', false", "earlier, false", "head, true"})
+    void codeOwnerMustApproveTheLatestCommit(String ownersCommit, boolean expectedQueued) {
+        InMemoryCodeHost.State child = approveChild("main");
+        child.requiresCodeOwners = true;
+        if (!ownersCommit.isEmpty()) {
+            child.reviews = List.of(
+                    child.reviews.get(0),
+                    new BranchRules.Review(
+                            "noor",
+                            true,
+                            ownersCommit.equals("head") ? child.headCommit : ownersCommit,
+                            "main",
+                            4,
+                            Instant.EPOCH));
+        }
+        queue.repository.textsByPath.put(".github/CODEOWNERS", "/billing/ @raj @noor");
+        queue.repository.modifiedPaths.add("billing/rates.txt");
+        reconcileAfterFailover(2);
+        assertThat(child.status.description())
+                .contains(expectedQueued ? "Queued" : "code owner of billing/rates.txt: @raj or @noor");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void landingIsCompletedWhicheverReplyIsLost(int writeNumber) {
+        InMemoryCodeHost.State child = openChild(false);
+        queue.resolveChange(FIRST, LANDED);
+        host.failingWriteNumber = host.writeCount + writeNumber;
+        await().ignoreExceptionsInstanceOf(CodeHostException.class).until(() -> {
+            reconcileAfterFailover(1);
+            return true;
+        });
+        assertThat(child.base.name()).isEqualTo("main");
+        assertThat(queue.repository.deletedBranches).containsExactly("branch-1");
+        assertThat(pullRequest.status.description()).isEqualTo("Landed as landed");
+    }
+
+    @Test
+    void branchThatMovesDuringTheMergeIsKeptWithAComment() {
+        queue.resolveChange(FIRST, LANDED);
+        pullRequest.mergeListener = () -> pullRequest.branchMoved = true;
+        reconcileAfterFailover(1);
+        assertThat(queue.repository.deletedBranches).isEmpty();
+        assertThat(pullRequest.commentsByKey.values())
+                .singleElement()
+                .asString()
+                .contains("remain on the branch");
+    }
+
+    @Test
+    void childThatIsOpenedDuringTheMergeIsRetargeted() {
+        queue.resolveChange(FIRST, LANDED);
+        pullRequest.mergeListener = () -> openChild(false);
+        reconcileAfterFailover(1);
+        assertThat(host.statesByNumber.get(2L).base.name()).isEqualTo("main");
+    }
+
+    @Test
     void failedRetargetingBlocksOnlyThatPullRequest() {
         openChild(false);
         host.statesByNumber.put(3L, new InMemoryCodeHost.State());
@@ -249,7 +381,7 @@ class ReconcilerTest {
         assertThat(queue.entriesById).containsOnlyKeys(FIRST, CHILD);
         assertThat(child.status.description()).contains("may have omitted commits");
 
-        child.reviews = List.of(new BranchRules.Review("ada", true, child.headCommit, "main", 6));
+        child.reviews = List.of(new BranchRules.Review("ada", true, child.headCommit, "main", 6, Instant.EPOCH));
         reconcileAfterFailover(2);
         assertThat(review.findBlockedChanges(List.of(new ChangeId("pr-2-2")))).isEmpty();
     }
@@ -295,13 +427,13 @@ class ReconcilerTest {
         reconcileAfterFailover(1);
         assertThat(pullRequest.open).isFalse();
         assertThat(child.base.name()).isEqualTo(refusesRetargeting ? "branch-1" : "main");
-        assertThat(host.deletedBranches).isEqualTo(refusesRetargeting ? List.of() : List.of("branch-1"));
+        assertThat(queue.repository.deletedBranches).isEqualTo(refusesRetargeting ? List.of() : List.of("branch-1"));
     }
 
     /** Opens a pull request against main that was approved at time 5, against {@code baseBranch}. */
     private InMemoryCodeHost.State approveChild(String baseBranch) {
         InMemoryCodeHost.State child = new InMemoryCodeHost.State();
-        child.reviews = List.of(new BranchRules.Review("ada", true, child.headCommit, baseBranch, 5));
+        child.reviews = List.of(new BranchRules.Review("ada", true, child.headCommit, baseBranch, 5, Instant.EPOCH));
         host.statesByNumber.put(2L, child);
         return child;
     }

@@ -1,8 +1,10 @@
 package io.mergeq.codehost.reconciler;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.reconciler.PullRequestQueue.Phase;
@@ -15,6 +17,8 @@ import io.mergeq.core.queue.Verdict;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The statuses, comments and urgency of one queued pull request. */
 class ReportingTest {
@@ -81,7 +85,39 @@ class ReportingTest {
     @Test
     void failureCommentInAPublicRepositoryHasOnlyLocations() {
         host.isPrivate = false;
+        queue.repository.textsByPath.put("src/a.c", "");
         assertThat(failWithConflict()).contains("\n\n    src/a.c:7\n").doesNotContain("@all", "internal");
+    }
+
+    @Test
+    void publicCommentNamesOnlyFilesOfTheTree() {
+        host.isPrivate = false;
+        queue.repository.textsByPath.put("src/a.c", "");
+        queue.buildLog = "/home/ci/slot/src/a.c:7: error: cannot connect to db.corp.example:5432 as user.name:1234";
+        queue.resolveChange(
+                FIRST,
+                new Verdict.Failed(
+                        FailureReason.PUSH_REJECTED,
+                        "hook: corp.example declines src/a.c",
+                        new BuildId(3),
+                        null,
+                        null));
+        reconcilePullRequest(1);
+        assertThat(pullRequest.commentsByKey.values() + pullRequest.status.description())
+                .contains("declined the push: src/a.c", "    src/a.c:7")
+                .doesNotContain("corp", "/home", "user.name");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {403, 500})
+    void refusedCommentDoesNotKeepTheLabel(int status) {
+        pullRequest.commentStatus = status;
+        queue.resolveChange(FIRST, new Verdict.Failed(FailureReason.BUILD_FAILED, "failed", null, null, null));
+        for (int count = 1; status == 500 && count < OptionalSteps.MAX_ATTEMPT_COUNT; count++) {
+            assertThatThrownBy(() -> reconcilePullRequest(1)).isInstanceOf(CodeHostException.class);
+        }
+        reconcilePullRequest(1);
+        assertThat(pullRequest.labelEvent).isNull();
     }
 
     @Test

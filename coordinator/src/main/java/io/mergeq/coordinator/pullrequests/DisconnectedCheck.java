@@ -13,14 +13,17 @@ import java.util.stream.Collectors;
 
 /** Cancels the changes that a former code host left in the queue, because nothing can check their reviews any more. */
 public record DisconnectedCheck(QueueService service) implements LandingCheck {
-    private static final String ACTOR = "mergeq disconnect";
+    static final String ACTOR = "mergeq disconnect";
+
+    static boolean isFromCodeHost(Submission change) {
+        return AcceptedBranch.fromSubmission(change).analysis().pullRequest() != null
+                || MainlineMerge.fromSubmission(change).isPresent();
+    }
 
     @Override
     public Set<ChangeId> findBlockedChanges(List<Submission> changes) {
         Set<ChangeId> ids = changes.stream()
-                .filter(change ->
-                        AcceptedBranch.fromSubmission(change).analysis().pullRequest() != null
-                                || MainlineMerge.fromSubmission(change).isPresent())
+                .filter(DisconnectedCheck::isFromCodeHost)
                 .map(change -> change.spec().id())
                 .collect(Collectors.toSet());
         ids.forEach(id -> service.executeCommand(new Command.CancelChange(id, ACTOR, /* administrator= */ true))

@@ -10,6 +10,7 @@ import io.mergeq.codehost.WebhookHint;
 import io.mergeq.codehost.reconciler.PreLandingReview;
 import io.mergeq.codehost.reconciler.PullRequestQueue;
 import io.mergeq.codehost.reconciler.PullRequestReader;
+import io.mergeq.codehost.reconciler.PullRequestRepository;
 import io.mergeq.codehost.reconciler.ReconcilerLoop;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CoordinatorConfig;
@@ -60,6 +61,7 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
             QueueService service,
             BranchService branches,
             BuildLogReader logs,
+            PullRequestRepository repository,
             ClusterHealth health) {
         this.config =
                 coordinator.repository().flatMap(RepositoryConfig::codeHost).orElseThrow();
@@ -69,7 +71,12 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
                 new ChangeExplainer(service, health, new RecentOutcomes(service::getHistory), Clock.systemUTC());
 
         this.queue = new ReplicatedPullRequestQueue(
-                service, branches, PendingChangeLimit.create(service, coordinator.limits()), explainer, logs);
+                service,
+                branches,
+                PendingChangeLimit.create(service, coordinator.limits()),
+                explainer,
+                logs,
+                repository);
         this.reader = new PullRequestReader(host);
         this.review = new PreLandingReview(host, reader, queue);
     }
@@ -80,8 +87,10 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
             QueueService service,
             BranchService branches,
             BuildLogReader logs,
+            PullRequestRepository repository,
             ClusterHealth health) {
-        PullRequestService pullRequests = new PullRequestService(config, host, service, branches, logs, health);
+        PullRequestService pullRequests =
+                new PullRequestService(config, host, service, branches, logs, repository, health);
         health.addCheck(HealthProblem.Kind.CODE_HOST_UNAVAILABLE, pullRequests::findPollFailure);
         PeriodicTask.scheduleTask(pullRequests.executor, 0, ROLE_POLL_INTERVAL_MS, pullRequests::updateLoop);
         return pullRequests;

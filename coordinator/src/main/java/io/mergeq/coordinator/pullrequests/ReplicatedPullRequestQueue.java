@@ -7,6 +7,9 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.codehost.reconciler.PullRequestQueue;
 import io.mergeq.codehost.reconciler.PullRequestQueue.Phase;
+import io.mergeq.codehost.reconciler.PullRequestQueue.Progress;
+import io.mergeq.codehost.reconciler.PullRequestQueue.UrgencyControl;
+import io.mergeq.codehost.reconciler.PullRequestRepository;
 import io.mergeq.codehost.reconciler.QueueEntry;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.logs.BuildLogReader;
@@ -46,9 +49,15 @@ record ReplicatedPullRequestQueue(
         BranchService branches,
         PendingChangeLimit pendingLimit,
         ChangeExplainer explainer,
-        BuildLogReader logs)
+        BuildLogReader logs,
+        PullRequestRepository repository)
         implements PullRequestQueue {
     private static final int CONTROL_PAGE_SIZE = 32;
+
+    @Override
+    public PullRequestRepository getRepository() {
+        return repository;
+    }
 
     @Override
     public boolean containsChange(ChangeId id) {
@@ -188,6 +197,7 @@ record ReplicatedPullRequestQueue(
                         branch.getId(),
                         branch.change().commit(),
                         branch.analysis().ownCommits(),
+                        submission.spec().parent(),
                         origin,
                         verdict));
     }

@@ -3,6 +3,8 @@ package io.mergeq.faults.pulls.github;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import io.javalin.config.RoutesConfig;
@@ -42,7 +44,7 @@ final class GitHubRoutes {
     private final PublicKey appKey;
     private final Consumer<String> violationSink;
     private final RateLimits limits = new RateLimits();
-    private final String installationToken = Token.generate().value();
+    private volatile String installationToken = Token.generate().value();
     private final String administratorToken = Token.generate().value();
 
     GitHubRoutes(
@@ -60,6 +62,11 @@ final class GitHubRoutes {
 
     RateLimits getLimits() {
         return limits;
+    }
+
+    /** Invalidates the token of the installation, as an edit of its permissions does. */
+    void replaceInstallationToken() {
+        installationToken = Token.generate().value();
     }
 
     String getAdministratorToken() {
@@ -124,10 +131,21 @@ final class GitHubRoutes {
             context.status(204);
             return;
         }
-        requireNoProblems(description.validateResponse(operation, response));
+        requireNoProblems(description.validateResponse(operation, removeUndocumentedRules(response)));
         context.status(description.getSuccessStatus(operation))
                 .contentType("application/json")
                 .result(Json.MAPPER.writeValueAsBytes(response));
+    }
+
+    /** GitHub returns repository policies and the parameter for unattributed changes, although its description omits them. */
+    private static JsonNode removeUndocumentedRules(JsonNode response) {
+        JsonNode copy = response.deepCopy();
+        JsonNode rules = copy.isArray() ? copy : copy.path("rules");
+        Iterables.removeIf(rules, rule -> rule.path("type").asText().startsWith("repository_"));
+        rules.findValues("parameters")
+                .forEach(parameters ->
+                        ((ObjectNode) parameters).remove("require_extra_approval_for_unattributed_changes"));
+        return copy;
     }
 
     private void serveGraphQl(Context context) throws IOException {

@@ -211,7 +211,7 @@ public final class GitHubServer implements TestHost {
 
     @Override
     public void retargetPullRequest(long number, String baseBranch) {
-        editPull(number, "edited", pull -> model.changeBase(pull, baseBranch));
+        editPull(number, "edited", pull -> model.changeBase(pull, baseBranch, WRITERS.get(0)));
     }
 
     @Override
@@ -263,6 +263,10 @@ public final class GitHubServer implements TestHost {
     public void close() {
         pushDetector.shutdownNow();
         server.stop();
+    }
+
+    void replaceInstallationToken() {
+        routes.replaceInstallationToken();
     }
 
     void editModel(Consumer<RepositoryModel> edit) {

@@ -3,7 +3,9 @@ package io.mergeq.faults.pulls.github;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import io.mergeq.codehost.Json;
 import io.mergeq.config.CodeHostConfig;
+import io.mergeq.faults.pulls.Programs;
 import io.mergeq.faults.pulls.TestHost;
 import java.util.HashMap;
 import java.util.List;
@@ -46,11 +48,21 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                         : List.of();
         GraphQlEndpoint.Field ref = arguments ->
                 createRef(String.valueOf(arguments.get("qualifiedName")).replaceFirst("^refs/heads/", ""));
-        GraphQlEndpoint.Field object = arguments -> Map.of(
-                "__typename", "Commit", "statusCheckRollup", createRollup(String.valueOf(arguments.get("expression"))));
+        GraphQlEndpoint.Field refs = arguments -> Programs.runGit(
+                        model.gitDirectory,
+                        "for-each-ref",
+                        "--format=%(refname)",
+                        String.valueOf(arguments.get("refPrefix")))
+                .lines()
+                .map(name -> Map.of("name", name))
+                .toList();
         return Map.of(
+                "updateRefs",
+                (GraphQlEndpoint.Field) this::deleteRef,
                 "repository",
                 Map.of(
+                        "id",
+                        "R_1",
                         "defaultBranchRef",
                         Objects.requireNonNull(createRef("main")),
                         "ref",
@@ -67,8 +79,21 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                         pullRequests,
                         "collaborators",
                         collaborators,
-                        "object",
-                        object));
+                        "refs",
+                        refs));
+    }
+
+    /** Applies the one deletion in the arguments of {@code updateRefs}, or returns null if the ref has another value. */
+    private @Nullable Object deleteRef(Map<String, Object> arguments) {
+        JsonNode update = Json.MAPPER.valueToTree(arguments).at("/input/refUpdates/0");
+        String name = update.path("name").asText();
+        if (!RepositoryModel.readBranchTip(model.gitDirectory, name.replaceFirst("^refs/heads/", ""))
+                .equals(update.path("beforeOid").asText())) {
+            return null;
+        }
+        Programs.runGit(
+                model.gitDirectory, "update-ref", name, update.path("afterOid").asText());
+        return Map.of();
     }
 
     private Map<String, Object> createPullRequest(RepositoryModel.Pull pull) {
@@ -103,8 +128,8 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                 pull.title,
                 "reviewThreads",
                 pull.threads,
-                "reviewRequests",
-                List.of(),
+                "author",
+                GitHubServer.createUser(pull.author),
                 "labels",
                 pull.listLabels(),
                 "timelineItems",
@@ -114,10 +139,19 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                 "statusCheckRollup",
                 createRollup(pull.headCommit)));
         Optional.ofNullable(createRef(pull.baseBranch)).ifPresent(ref -> fields.put("baseRef", ref));
+        if (!pull.testMergeParent.isEmpty()) {
+            fields.put(
+                    "potentialMergeCommit",
+                    Map.of(
+                            "parents",
+                            List.of(Map.of("oid", pull.testMergeParent)),
+                            "statusCheckRollup",
+                            createRollup(pull.getTestMergeCommit())));
+        }
         if (!pull.open) {
             fields.put("closedAt", pull.closedAt);
         }
-        if (pull.baseBranch.equals("main")) {
+        if (pull.baseBranch.equals("main") && !model.settings.omitsReviewDecision) {
             fields.put(
                     "reviewDecision",
                     Stream.of("CHANGES_REQUESTED", "APPROVED")
@@ -143,7 +177,10 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                 Lists.transform(
                         model.listBranchRules(branch),
                         rule -> Map.of(
-                                "type", Ascii.toUpperCase(rule.path("type").asText()))),
+                                "type",
+                                rule.path("type").asText().startsWith("repository_")
+                                        ? "UNKNOWN"
+                                        : Ascii.toUpperCase(rule.path("type").asText()))),
                 "associatedPullRequests",
                 model.pulls.stream()
                         .filter(pull -> pull.open && !pull.fromFork && pull.headBranch.equals(branch))
@@ -191,6 +228,11 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                                 .equals("main"),
                 "checkSuite",
                 createCheckSuite(run)));
+        Map.of("startedAt", "started_at", "completedAt", "completed_at").forEach((name, storedName) -> {
+            if (stored.has(storedName)) {
+                fields.put(name, stored.path(storedName).asText());
+            }
+        });
         if (stored.has("conclusion")) {
             fields.put("conclusion", Ascii.toUpperCase(stored.path("conclusion").asText()));
         }
@@ -212,7 +254,13 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                     "workflowRun",
                     workflowId == 0
                             ? GraphQlEndpoint.FORBIDDEN
-                            : Map.of("event", "pull_request", "workflow", Map.of("databaseId", workflowId)));
+                            : Map.of(
+                                    "event",
+                                    "pull_request",
+                                    "runAttempt",
+                                    run.fields().path("run_attempt").asInt(1),
+                                    "workflow",
+                                    Map.of("databaseId", workflowId)));
         }
         return suite;
     }

@@ -44,6 +44,12 @@ final class RepositoryModel {
         boolean open = true;
         boolean labelled;
         boolean inNativeStack;
+        boolean locked;
+        String author = "mei";
+
+        /** The head from which GitHub has created the test merge commit; empty if it has none. */
+        String testMergeParent = "";
+
         String closedAt = "";
 
         @Nullable
@@ -58,6 +64,10 @@ final class RepositoryModel {
             this.headBranch = headBranch;
             this.fromFork = fromFork;
             this.baseBranch = baseBranch;
+        }
+
+        String getTestMergeCommit() {
+            return "%040d".formatted(number);
         }
 
         List<Map<String, Object>> listLabels() {
@@ -127,9 +137,12 @@ final class RepositoryModel {
         pull.events.add(event);
     }
 
-    void changeBase(Pull pull, String branch) {
+    void changeBase(Pull pull, String branch, String actor) {
         if (!branch.equals(pull.baseBranch)) {
-            addEvent(pull, "BaseRefChangedEvent", Map.of("previousRefName", pull.baseBranch));
+            addEvent(
+                    pull,
+                    "BaseRefChangedEvent",
+                    Map.of("previousRefName", pull.baseBranch, "actor", GitHubServer.createUser(actor)));
             pull.baseBranch = branch;
         }
     }
@@ -211,7 +224,8 @@ final class RepositoryModel {
     /** Returns the tip of {@code branch}, or empty if it does not exist. */
     static String readBranchTip(Path repository, String branch) {
         try {
-            return Files.readString(repository.resolve("refs/heads/" + branch)).strip();
+            Path file = repository.resolve("refs/heads/" + branch);
+            return Files.isDirectory(file) ? "" : Files.readString(file).strip();
         } catch (NoSuchFileException e) {
             return "";
         } catch (IOException e) {

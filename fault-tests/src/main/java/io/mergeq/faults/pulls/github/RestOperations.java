@@ -60,7 +60,8 @@ record RestOperations(RepositoryModel model, String installationToken, boolean i
             }
             case "repos/get" ->
                 Map.of("id", 1, "default_branch", "main", "permissions", Map.of("admin", isAdministrator));
-            case "repos/get-branch-rules" -> model.listBranchRules(parameter.apply("branch"));
+            case "repos/get-branch-rules" ->
+                model.settings.omitsRules ? List.of() : model.listBranchRules(parameter.apply("branch"));
             case "repos/create-repo-ruleset" ->
                 Map.of("id", model.rulesets.indexOf(addElement(model.rulesets, body)), "rules", body.path("rules"));
             // The index is the id, so an empty ruleset takes the place of the deleted one.
@@ -95,10 +96,21 @@ record RestOperations(RepositoryModel model, String installationToken, boolean i
             case "issues/list-labels-for-repo" -> model.labels;
             case "issues/create-label" -> addElement(model.labels, body);
             case "issues/list-comments" -> Lists.transform(issue.get().comments, text -> Map.of("body", text));
-            case "issues/create-comment" ->
-                Map.of(
+            case "issues/create-comment" -> {
+                if (issue.get().locked) {
+                    throw new HttpResponseException(403, "the issue is locked");
+                }
+                yield Map.of(
                         "body",
                         addElement(issue.get().comments, body.path("body").asText()));
+            }
+            case "teams/get-membership-for-user-in-org" -> {
+                if (!model.settings.teamMembers.containsEntry(
+                        parameter.apply("team_slug"), parameter.apply("username"))) {
+                    throw new HttpResponseException(404, "Not Found");
+                }
+                yield Map.of("state", "active");
+            }
             case "issues/remove-label" -> {
                 model.editPull(issue.get().number, "unlabeled", pull -> pull.labelled = false);
                 yield List.of();
@@ -108,7 +120,7 @@ record RestOperations(RepositoryModel model, String installationToken, boolean i
                     if (body.has("base") && pull.inNativeStack) {
                         throw new HttpResponseException(422, "the pull request is part of a stack");
                     }
-                    model.changeBase(pull, body.path("base").asText(pull.baseBranch));
+                    model.changeBase(pull, body.path("base").asText(pull.baseBranch), "mergeq[bot]");
                     pull.open &= !body.path("state").asText().equals("closed");
                 });
                 yield Map.of();

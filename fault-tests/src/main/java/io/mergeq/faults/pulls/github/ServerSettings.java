@@ -1,5 +1,7 @@
 package io.mergeq.faults.pulls.github;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +13,15 @@ final class ServerSettings {
 
     /** The Apps that anyone can read, by slug. All others but mergeq's own are private. */
     final Map<String, Map<String, Object>> publicApps = new HashMap<>();
+
+    /** The logins in the teams that the App may read, by slug. */
+    final SetMultimap<String, String> teamMembers = HashMultimap.create();
+
+    /** Whether {@code reviewDecision} is null, as it can be although a ruleset requires a review. */
+    boolean omitsReviewDecision;
+
+    /** Whether the REST API wrongly lists no rules. */
+    boolean omitsRules;
 
     boolean deletesBranches;
     String repositoryName = "monorepo";

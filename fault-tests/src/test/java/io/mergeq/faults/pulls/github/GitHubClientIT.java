@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CodeHosts;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.Json;
@@ -300,6 +301,196 @@ class GitHubClientIT {
         assertThat(client.findMergedPullRequest(commit)).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"mei, true", "copilot[bot], false"})
+    void extraApprovalIsRequiredOnlyOfAnApp(String author, boolean expectedPassed) {
+        addRule(Map.of(
+                "type", "pull_request", "parameters", Map.of("require_extra_approval_for_unattributed_changes", true)));
+        server.setRequiredCheck(commit, true);
+        server.editModel(model -> {
+            model.getPull(number).author = author;
+            model.settings.omitsReviewDecision = true;
+        });
+        assertThat(client.listUnsupportedRules()).isEmpty();
+        assertThat(findUnmetRequirement().isEmpty()).isEqualTo(expectedPassed);
+    }
+
+    @Test
+    void repositoryPolicyIsNoBranchRule() {
+        addRule(Map.of("type", "repository_visibility"));
+        server.editModel(model -> ((ObjectNode) model.rulesets.get(1)).remove("bypass_actors"));
+        assertThat(client.listUnsupportedRules()).isEmpty();
+        assertThat(evaluateSetup(false))
+                .filteredOn(result -> result.requirement().contains("bypass"))
+                .allMatch(SetupRequirement.Result::isSatisfied);
+    }
+
+    @Test
+    void wronglyEmptyListOfRulesIsAnError() {
+        server.editModel(model -> model.settings.omitsRules = true);
+        assertThatThrownBy(this::readPullRequest).hasMessageContaining("omits the rule pull_request");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"deletion, false", "update, false", "required_signatures, true"})
+    void branchThatARuleProtectsIsNotDeletable(String type, boolean expectedDeletable) {
+        PullRequest pullRequest = readPullRequest().toClosed();
+        server.enableBranchDeletion();
+        server.editModel(model -> model.rulesets.add(Json.MAPPER.valueToTree(Map.of(
+                "conditions",
+                Map.of("ref_name", Map.of("include", List.of("refs/heads/" + pullRequest.headBranch()))),
+                "rules",
+                List.of(Map.of("type", type))))));
+        assertThat(client.readBranchUsage(pullRequest, pullRequest.headBranch()).deletable())
+                .isEqualTo(expectedDeletable);
+    }
+
+    @Test
+    void branchIsDeletedOnlyAtTheExpectedCommit() {
+        String tip = createBranch("deleted");
+        assertThat(client.tryDeleteBranch("deleted", commit)).isFalse();
+        assertThat(client.tryDeleteBranch("deleted", tip)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"skipped, 1, 1, false", "success, 1, 1, false", "skipped, 2, 1, false", "success, 1, 2, true"})
+    void onlyARepetitionReplacesAFailedJob(String conclusion, int suiteId, int attempt, boolean expectedPassed) {
+        addCheckRun(
+                RepositoryModel.CI_APP_ID,
+                "failure",
+                Map.of(
+                        "suite_id",
+                        1,
+                        "workflow_id",
+                        1,
+                        "run_attempt",
+                        attempt,
+                        "completed_at",
+                        "2030-01-01T00:00:00Z"));
+        addCheckRun(
+                RepositoryModel.CI_APP_ID,
+                conclusion,
+                Map.of(
+                        "suite_id",
+                        suiteId,
+                        "workflow_id",
+                        1,
+                        "run_attempt",
+                        attempt,
+                        "started_at",
+                        "2030-01-01T00:01:00Z"));
+        assertThat(findUnmetRequirement().isEmpty()).isEqualTo(expectedPassed);
+    }
+
+    @Test
+    void checksOfTheTestMergeCommitCountUnlessItLagsAPush() {
+        server.editModel(model -> {
+            model.getPull(number).testMergeParent = "f".repeat(40);
+            server.setRequiredCheck(model.getPull(number).getTestMergeCommit(), true);
+        });
+        assertThat(findUnmetRequirement()).contains("required check ci/lint has not started");
+        server.editModel(model -> model.getPull(number).testMergeParent = commit);
+        assertThat(findUnmetRequirement()).isEmpty();
+        server.setRequiredCheck(commit, true);
+        server.editModel(model -> server.setRequiredCheck(model.getPull(number).getTestMergeCommit(), false));
+        assertThat(findUnmetRequirement()).contains("required check ci/lint has failed");
+    }
+
+    @Test
+    void furtherPagesOfABatchTakeOneQueryEachAndDelayTheNextBatch() {
+        List<Long> numbers =
+                List.of(number, server.openPullRequest("mei", readPullRequest().headBranch(), "main", "Second"));
+        IntStream.range(0, 250).forEach(index -> server.setCheck(commit, "shard " + index, true));
+        server.setRequiredCheck(commit, true);
+        server.editModel(model -> model.settings.queryCount = 0);
+        client.readPullRequests(numbers);
+        server.editModel(model -> assertThat(model.settings.queryCount).isEqualTo(3));
+        assertThat(client.getReadLimits().minInterval()).isGreaterThan(Duration.ofSeconds(3));
+        assertThat(findUnmetRequirement()).isEmpty();
+    }
+
+    @Test
+    void labelAndApprovalOutlastAPageOfEvents() {
+        server.editModel(model -> IntStream.range(0, 150)
+                .forEach(index -> model.addEvent(model.getPull(number), "HeadRefForcePushedEvent", Map.of())));
+        assertThat(readPullRequest().labelEvent().user()).isEqualTo("ada");
+        assertThat(readPullRequest().requirements().reviews().get(0).baseBranch())
+                .isEqualTo("main");
+    }
+
+    @Test
+    void changeOfTheBaseByAUserVoidsAStackedApproval() {
+        createBranch("scratch");
+        server.retargetPullRequest(number, "scratch");
+        server.submitReview(number, "raj", commit, true);
+        server.retargetPullRequest(number, "main");
+        assertThat(readPullRequest().requirements().reviews())
+                .extracting(BranchRules.Review::baseBranch)
+                .containsExactly("main", "");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "@ADA, true, true",
+        "@raj, false, false",
+        "@wutong/billing, true, true",
+        "@wutong/hidden, true, false",
+        "@wutong/hidden, false, true"
+    })
+    void codeOwnerNeedsPositiveEvidence(String owner, boolean omitsDecision, boolean expectedApproved) {
+        addRule(Map.of("type", "pull_request", "parameters", Map.of("require_code_owner_review", true)));
+        server.editModel(model -> {
+            model.settings.omitsReviewDecision = omitsDecision;
+            model.settings.teamMembers.put("billing", "ada");
+        });
+        PullRequest.Requirements requirements = readPullRequest().requirements();
+        assertThat(requirements.codeOwners().hasApproved(owner, requirements.reviews()))
+                .isEqualTo(expectedApproved);
+        assertThat(requirements.codeOwners().hasApproved(owner, List.of())).isFalse();
+    }
+
+    @Test
+    void invalidatedTokenIsReplaced() {
+        String credentials = client.getGitCredentials();
+        server.replaceInstallationToken();
+        assertThat(readPullRequest().open()).isTrue();
+        assertThat(client.getGitCredentials()).isNotEqualTo(credentials);
+    }
+
+    @Test
+    void onlyWrittenCommentsCountAgainstTheHourlyLimit() {
+        IntStream.range(0, 500).forEach(index -> client.addCommentOnce(number, "first", "text"));
+        client.addCommentOnce(number, "second", "text");
+        assertThat(server.readPullRequest(number).comments()).hasSize(2);
+    }
+
+    @Test
+    void commentOnALockedConversationIsRefused() {
+        server.editModel(model -> model.getPull(number).locked = true);
+        assertThatThrownBy(() -> client.addCommentOnce(number, "key", "text"))
+                .isInstanceOfSatisfying(
+                        CodeHostException.class,
+                        failure -> assertThat(failure.isRefusal()).isTrue());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"mergeq", "mergeq/fence/a"})
+    void branchThatPreventsTheFenceIsNamedAndNothingIsLocked(String branch) {
+        createBranch(branch);
+        List<SetupRequirement.Result> results = evaluateSetup(true);
+        Programs.runGit(Path.of(server.getPushUrl("mei")), "update-ref", "-d", "refs/heads/" + branch);
+        assertThat(results)
+                .filteredOn(result -> !result.isSatisfied())
+                .hasSize(3)
+                .allMatch(result -> result.error() == null)
+                .anyMatch(result -> result.requirement().startsWith("no branch is named"));
+    }
+
+    private List<SetupRequirement.Result> evaluateSetup(boolean repairs) {
+        return SetupRequirement.evaluateAll(
+                client.listSetupRequirements(Optional.empty(), List.of()), repairs, change -> {});
+    }
+
     private void assertRuleIsNamed(String text) {
         assertThat(client.listUnsupportedRules()).singleElement().asString().contains(text);
         assertThat(client.listSetupRequirements(Optional.empty(), List.of()))
@@ -318,7 +509,7 @@ class GitHubClientIT {
         addCheckRun(appId, conclusion, Map.of());
     }
 
-    private void addCheckRun(int appId, String conclusion, Map<String, Integer> suiteFields) {
+    private void addCheckRun(int appId, String conclusion, Map<String, Object> suiteFields) {
         ObjectNode fields = Json.MAPPER.valueToTree(suiteFields);
         fields.put("name", TestHost.REQUIRED_CHECK).put("head_sha", commit).put("conclusion", conclusion);
         server.editModel(model -> model.createCheckRun(appId, fields));

@@ -1,0 +1,41 @@
+package io.mergeq.codehost.reconciler;
+
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.git.CommitFiles;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+
+/** The git repository, as the reconciler uses it. Methods are thread-safe, block, and throw a {@link CodeHostException} if git fails. */
+public interface PullRequestRepository {
+    /** Returns the paths in which change {@code id} lands edits that its diff against one of {@code targetTips} did not show. */
+    List<String> listUnshownPaths(ChangeId id, List<String> targetTips);
+
+    /** Like {@link #listUnshownPaths(ChangeId, List)}, for each tip that the mainline has had since {@code time}. */
+    List<String> listUnshownPaths(ChangeId id, Instant time);
+
+    /** Returns the paths that change {@code id} modifies. */
+    List<String> listOwnPaths(ChangeId id);
+
+    /** Returns the paths in the host's diff of {@code head} against {@code targetTip}. */
+    List<String> listShownPaths(String head, String targetTip);
+
+    /** Returns the text of the first of {@code paths} that the mainline has, or the empty string. */
+    String readMainlineFile(List<String> paths);
+
+    /** Returns those of {@code paths} that are files of {@code commit} or of the mainline. */
+    Set<String> selectFiles(String commit, List<String> paths);
+
+    /** Returns the objects that the commits of {@code head} add to the host's LFS store. */
+    List<CommitFiles.LfsObject> listLfsObjects(String head);
+
+    /**
+     * Returns whether the queue has inspected the mainline, so that no pending change has landed unnoticed.
+     *
+     * @param current whether that must be the present tip; otherwise any tip since this coordinator's start suffices
+     */
+    boolean isMainlineInspected(boolean current);
+
+    /** Deletes {@code branch} if it is at {@code commit}, and returns false if it has moved or the remote declines. */
+    boolean deleteBranch(String branch, String commit);
+}

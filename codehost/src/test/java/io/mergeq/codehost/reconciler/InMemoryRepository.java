@@ -1,0 +1,76 @@
+package io.mergeq.codehost.reconciler;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.git.CommitFiles;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A repository whose diffs, files and branches a test sets. */
+final class InMemoryRepository implements PullRequestRepository {
+    final Map<String, String> textsByPath = new HashMap<>();
+    final List<String> modifiedPaths = new ArrayList<>();
+
+    /** The paths that the diff against each tip omits. The key of the mainline is "main". */
+    final ListMultimap<String, String> unshownPathsByTip = ArrayListMultimap.create();
+
+    final List<CommitFiles.LfsObject> lfsObjects = new ArrayList<>();
+    final List<String> deletedBranches = new ArrayList<>();
+
+    boolean inspected = true;
+
+    @Override
+    public List<String> listUnshownPaths(ChangeId id, List<String> targetTips) {
+        return targetTips.stream()
+                .flatMap(tip -> unshownPathsByTip.get(tip).stream())
+                .toList();
+    }
+
+    @Override
+    public List<String> listUnshownPaths(ChangeId id, Instant time) {
+        return unshownPathsByTip.get("main");
+    }
+
+    @Override
+    public List<String> listOwnPaths(ChangeId id) {
+        return Stream.concat(modifiedPaths.stream(), unshownPathsByTip.values().stream())
+                .toList();
+    }
+
+    @Override
+    public List<String> listShownPaths(String head, String targetTip) {
+        return modifiedPaths;
+    }
+
+    @Override
+    public String readMainlineFile(List<String> paths) {
+        return textsByPath.getOrDefault(paths.get(0), "");
+    }
+
+    @Override
+    public Set<String> selectFiles(String commit, List<String> paths) {
+        return Sets.intersection(Set.copyOf(paths), textsByPath.keySet());
+    }
+
+    @Override
+    public List<CommitFiles.LfsObject> listLfsObjects(String head) {
+        return lfsObjects;
+    }
+
+    @Override
+    public boolean isMainlineInspected(boolean current) {
+        return inspected;
+    }
+
+    @Override
+    public boolean deleteBranch(String branch, String commit) {
+        return deletedBranches.add(branch);
+    }
+}

@@ -1,0 +1,157 @@
+package io.mergeq.coordinator.pullrequests;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Sets;
+import io.mergeq.codehost.Caches;
+import io.mergeq.codehost.CodeHostException;
+import io.mergeq.codehost.reconciler.PullRequestRepository;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.git.ApprovedDiff;
+import io.mergeq.git.BranchRemover;
+import io.mergeq.git.CommitFiles;
+import io.mergeq.git.GitChange;
+import io.mergeq.git.GitException;
+import io.mergeq.git.GitTask;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.submission.AcceptedBranch;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Answers the reconciler's questions about commits from the coordinator's mirror, and caches the answers that cannot change. */
+public final class MirroredPullRequestRepository implements PullRequestRepository {
+    private static final int MAX_CACHED_PATH_COUNT = 500_000;
+
+    private final QueueService service;
+    private final Mirror mirror;
+    private final ApprovedDiff diffs;
+    private final CommitFiles files;
+    private final Cache<List<Object>, List<String>> pathsByQuery = CacheBuilder.newBuilder()
+            .maximumWeight(MAX_CACHED_PATH_COUNT)
+            .weigher((List<Object> query, List<String> paths) -> 5 + paths.size())
+            .build();
+    private final Cache<List<Object>, String> textsByQuery =
+            CacheBuilder.newBuilder().maximumSize(2).build();
+    private volatile boolean inspectedSinceStart;
+
+    public MirroredPullRequestRepository(QueueService service, Mirror mirror) {
+        this.service = service;
+        this.mirror = mirror;
+        this.diffs = new ApprovedDiff(mirror);
+        this.files = new CommitFiles(mirror);
+    }
+
+    @Override
+    public List<String> listUnshownPaths(ChangeId id, List<String> targetTips) {
+        return loadPaths(List.of(id, targetTips), () -> {
+            mirror.fetchCommits(targetTips);
+            return diffs.listUnshownPaths(fetchChange(id), targetTips);
+        });
+    }
+
+    @Override
+    public List<String> listUnshownPaths(ChangeId id, Instant time) {
+        return loadPaths(List.of(id, time), () -> diffs.listUnshownPaths(fetchChange(id), time));
+    }
+
+    @Override
+    public List<String> listOwnPaths(ChangeId id) {
+        return loadPaths(List.of(id), () -> diffs.listOwnPaths(fetchChange(id)));
+    }
+
+    @Override
+    public List<String> listShownPaths(String head, String targetTip) {
+        return loadPaths(List.of(head, targetTip), () -> {
+            mirror.fetchCommits(List.of(head, targetTip));
+            return diffs.listShownPaths(head, targetTip);
+        });
+    }
+
+    @Override
+    public String readMainlineFile(List<String> paths) {
+        String commit = fetchRecordedMainline();
+        return Caches.loadValue(
+                textsByQuery, List.of(commit, paths), () -> runTask(() -> files.readFirstFile(commit, paths)));
+    }
+
+    @Override
+    public Set<String> selectFiles(String commit, List<String> paths) {
+        return runTask(() -> {
+            mirror.fetchCommits(List.of(commit));
+            return Sets.union(
+                    Set.copyOf(files.selectFiles(commit, paths)),
+                    Set.copyOf(files.selectFiles(fetchRecordedMainline(), paths)));
+        });
+    }
+
+    @Override
+    public List<CommitFiles.LfsObject> listLfsObjects(String head) {
+        // This file names a store that all forks share.
+        if (readMainlineFile(List.of(".lfsconfig")).contains("url")) {
+            return List.of();
+        }
+        return runTask(() -> {
+            mirror.fetchCommits(List.of(head));
+            return files.listLfsObjects(head, fetchRecordedMainline());
+        });
+    }
+
+    @Override
+    public boolean isMainlineInspected(boolean current) {
+        if (!current && inspectedSinceStart) {
+            return true;
+        }
+        Optional<String> earlierCommit = findRecordedMainline();
+        Optional<String> tip = Optional.of(runTask(mirror::fetchMainline));
+        boolean inspected = tip.equals(earlierCommit) || tip.equals(findRecordedMainline());
+        if (inspected) {
+            inspectedSinceStart = true;
+        }
+        return inspected;
+    }
+
+    @Override
+    public boolean deleteBranch(String branch, String commit) {
+        return runTask(() -> new BranchRemover(mirror).deleteBranch(branch, commit));
+    }
+
+    private GitChange fetchChange(ChangeId id) throws GitException {
+        Submission submission = service.readSubmissions(view -> Optional.ofNullable(view.findSubmission(id)))
+                .join()
+                .orElseThrow();
+        GitChange change = AcceptedBranch.fromSubmission(submission).change();
+        mirror.fetchCommits(List.of(change.commit()));
+        return change;
+    }
+
+    private Optional<String> findRecordedMainline() {
+        return service.readState(
+                        queue -> Optional.ofNullable(queue.getMainline().getCommit()))
+                .join();
+    }
+
+    private String fetchRecordedMainline() {
+        String commit = findRecordedMainline()
+                .orElseThrow(() -> new CodeHostException("the leader has not cloned the repository yet"));
+        return runTask(() -> {
+            mirror.fetchCommits(List.of(commit));
+            return commit;
+        });
+    }
+
+    private List<String> loadPaths(List<Object> query, GitTask<List<String>> task) {
+        return Caches.loadValue(pathsByQuery, query, () -> runTask(task));
+    }
+
+    private static <T> T runTask(GitTask<T> task) {
+        try {
+            return task.run();
+        } catch (GitException e) {
+            throw new CodeHostException(String.valueOf(e.getMessage()));
+        }
+    }
+}

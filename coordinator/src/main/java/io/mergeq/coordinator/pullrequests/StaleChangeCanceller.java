@@ -1,0 +1,90 @@
+package io.mergeq.coordinator.pullrequests;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.mergeq.codehost.reconciler.PreLandingReview;
+import io.mergeq.codehost.reconciler.PullRequestRepository;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.git.submission.AcceptedBranch;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Cancels the changes that a connection or disconnection has left unable to land, as soon as this coordinator leads. */
+public final class StaleChangeCanceller implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StaleChangeCanceller.class);
+    private static final long POLL_INTERVAL_MS = 100;
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    private final ScheduledExecutorService executor =
+            Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
+                    .setNameFormat("mergeq-stale-changes")
+                    .setDaemon(true)
+                    .build());
+    private final QueueService service;
+    private final PullRequestRepository repository;
+    private final boolean connected;
+
+    private StaleChangeCanceller(QueueService service, PullRequestRepository repository, boolean connected) {
+        this.service = service;
+        this.repository = repository;
+        this.connected = connected;
+    }
+
+    /** {@code connected} says whether the queue lands only pull requests, or only branches. */
+    public static StaleChangeCanceller start(
+            QueueService service, PullRequestRepository repository, boolean connected) {
+        StaleChangeCanceller canceller = new StaleChangeCanceller(service, repository, connected);
+        canceller.executor.execute(canceller::runAttempt);
+        return canceller;
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+
+    private void runAttempt() {
+        boolean leads = service.getNodeStatus().isLeader();
+        try {
+            if (leads && tryCancelChanges()) {
+                return;
+            }
+        } catch (RuntimeException e) {
+            LOGGER.debug("Cancelling stale changes failed and will be repeated", e);
+        }
+        if (!executor.isShutdown()) {
+            Future<?> unused = executor.schedule(
+                    this::runAttempt, leads ? RETRY_DELAY.toMillis() : POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private boolean tryCancelChanges() {
+        List<Submission> changes =
+                service.readSubmissions(view -> view.readSubmissionLog(null)).join().requireSubmissions().stream()
+                        .filter(change -> connected
+                                ? AcceptedBranch.fromSubmission(change)
+                                                .analysis()
+                                                .pullRequest()
+                                        == null
+                                : DisconnectedCheck.isFromCodeHost(change))
+                        .toList();
+        if (!changes.isEmpty() && !repository.isMainlineInspected(/* current= */ true)) {
+            return false;
+        }
+        String actor = connected ? PreLandingReview.BRANCH_CANCELLATION_ACTOR : DisconnectedCheck.ACTOR;
+        // A stack's child comes first, so that it is cancelled and does not fail with its parent.
+        Lists.reverse(changes)
+                .forEach(change -> service.executeCommand(
+                                new Command.CancelChange(change.spec().id(), actor, /* administrator= */ true))
+                        .join());
+        return true;
+    }
+}

@@ -1,0 +1,131 @@
+package io.mergeq.git;
+
+import com.google.common.base.Splitter;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Compares what a change lands with the diff that a code host showed for it. That diff starts at the merge base with the target
+ * branch, where an inherited commit and its revert cancel out. See journal/bug-pulls-squash-lands-unshown-revert.md. Thread-safe.
+ */
+public record ApprovedDiff(Mirror mirror) {
+    /** Returns the paths in which {@code change} lands edits that its diff against one of {@code targetTips} did not show. */
+    public List<String> listUnshownPaths(GitChange change, List<String> targetTips) throws GitException {
+        Set<String> shownBases = new HashSet<>();
+        for (String tip : targetTips) {
+            shownBases.addAll(listMergeBases(tip, change.commit()));
+        }
+        return compareBases(change, shownBases);
+    }
+
+    /** Like {@link #listUnshownPaths(GitChange, List)}, for each tip that the fetched mainline has had since {@code time}. */
+    public List<String> listUnshownPaths(GitChange change, Instant time) throws GitException {
+        List<String> tips = listMainlineTips(change.commit(), time);
+        List<String> newestBases = listMergeBases(tips.get(0), change.commit());
+        Set<String> shownBases = new HashSet<>(newestBases);
+        if (tips.size() > 1) {
+            collectMergeBases(
+                    tips,
+                    newestBases,
+                    listMergeBases(tips.get(tips.size() - 1), change.commit()),
+                    change.commit(),
+                    shownBases);
+        }
+        return compareBases(change, shownBases);
+    }
+
+    /** Returns the paths that {@code change} modifies. */
+    public List<String> listOwnPaths(GitChange change) throws GitException {
+        return listModifiedPaths(computeBaseTree(change), change.commit());
+    }
+
+    /** Returns the paths in the host's diff of {@code head} against {@code targetTip}. */
+    public List<String> listShownPaths(String head, String targetTip) throws GitException {
+        List<String> bases = listMergeBases(targetTip, head);
+        return bases.isEmpty() ? List.of() : listModifiedPaths(bases.get(0), head);
+    }
+
+    /** Applying the shown diff to the base of {@code change} must give its head. */
+    private List<String> compareBases(GitChange change, Set<String> shownBases) throws GitException {
+        Set<String> paths = new TreeSet<>();
+        TreeMerger merger = new TreeMerger(mirror);
+        for (String shownBase : shownBases) {
+            if (!change.baseCommits().equals(List.of(shownBase))) {
+                TreeMerger.Merge merge = merger.mergeCommit(
+                        computeBaseTree(change),
+                        List.of(shownBase),
+                        new CommitWriter(mirror)
+                                .writeInternalCommit(
+                                        mirror.readTreeId(change.commit()),
+                                        List.of(shownBase),
+                                        ChangeApplier.TRIAL_TIME_S,
+                                        ""));
+                paths.addAll(merge.conflictingPaths());
+                paths.addAll(listModifiedPaths(merge.tree(), change.commit()));
+            }
+        }
+        return List.copyOf(paths);
+    }
+
+    /** Returns the tips, newest first. No tip is older than a mainline commit that {@code head} contains. */
+    private List<String> listMainlineTips(String head, Instant time) throws GitException {
+        List<String> tips = new ArrayList<>(List.of(MirrorFiles.MAINLINE_REF));
+        // Each line has a commit and its parents.
+        for (String line : mirror.getGit()
+                .runCommand(
+                        "rev-list",
+                        "--first-parent",
+                        "--parents",
+                        "--max-age=" + time.getEpochSecond(),
+                        MirrorFiles.MAINLINE_REF,
+                        "^" + head)
+                .output()
+                .lines()
+                .toList()) {
+            Splitter.on(' ').splitToStream(line).skip(1).findFirst().ifPresent(tips::add);
+        }
+        return tips;
+    }
+
+    /** Merge bases only advance along {@code tips}, so a range whose ends have equal ones needs no search. */
+    private void collectMergeBases(
+            List<String> tips, List<String> firstBases, List<String> lastBases, String head, Set<String> bases)
+            throws GitException {
+        bases.addAll(lastBases);
+        if (tips.size() > 2 && !firstBases.equals(lastBases)) {
+            int middle = tips.size() / 2;
+            List<String> middleBases = listMergeBases(tips.get(middle), head);
+            collectMergeBases(tips.subList(0, middle + 1), firstBases, middleBases, head, bases);
+            collectMergeBases(tips.subList(middle, tips.size()), middleBases, lastBases, head, bases);
+        }
+    }
+
+    private List<String> listMergeBases(String tip, String head) throws GitException {
+        GitResult result = mirror.getGit().runUnchecked("", List.of("merge-base", "--all", tip, head));
+        if (result.exitStatus() > 1) {
+            throw result.toException();
+        }
+        return result.output().lines().toList();
+    }
+
+    private List<String> listModifiedPaths(String oldTree, String newTree) throws GitException {
+        return mirror.getGit()
+                .runCommand("diff-tree", "-r", "-z", "--name-only", "--no-renames", oldTree, newTree)
+                .splitFields();
+    }
+
+    private String computeBaseTree(GitChange change) throws GitException {
+        List<String> commits = change.baseCommits();
+        String tree = mirror.readTreeId(commits.get(0));
+        for (int index = 1; index < commits.size(); index++) {
+            tree = new TreeMerger(mirror)
+                    .mergeCommit(tree, commits.subList(0, index), commits.get(index))
+                    .tree();
+        }
+        return tree;
+    }
+}

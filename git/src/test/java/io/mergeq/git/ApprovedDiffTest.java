@@ -1,0 +1,73 @@
+package io.mergeq.git;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ApprovedDiffTest {
+    private static final Instant FUTURE = Instant.parse("2096-01-01T00:00:00Z");
+
+    private TestRemote remote;
+    private Mirror mirror;
+    private ApprovedDiff diffs;
+    private String root;
+    private String guard;
+
+    @BeforeEach
+    void createGuard(@TempDir Path directory) throws IOException {
+        remote = new TestRemote(directory.resolve("remote"));
+        root = remote.pushToMainline(Map.of("users.py", "remove()\n"));
+        guard = remote.createBranch("guard", Map.of("users.py", "require_admin()\nremove()\n"))
+                .commit();
+        mirror = Mirror.open(directory.resolve("mirror"), remote.getUrl());
+        diffs = new ApprovedDiff(mirror);
+    }
+
+    @Test
+    void revertOfAnInheritedCommitIsNotShown() throws IOException {
+        GitChange change = createChild(Map.of("users.py", "remove()\n", "typo", "fixed"));
+        assertThat(diffs.listShownPaths(change.commit(), root)).containsExactly("typo");
+        assertThat(diffs.listOwnPaths(change)).containsExactly("typo", "users.py");
+        assertThat(diffs.listUnshownPaths(change, FUTURE)).containsExactly("users.py");
+        assertThat(diffs.listUnshownPaths(change, List.of(root, guard))).containsExactly("users.py");
+        assertThat(diffs.listUnshownPaths(change, List.of(guard))).isEmpty();
+    }
+
+    @Test
+    void diffThatAlsoShowsAnInheritedCommitIsValid() throws IOException {
+        assertThat(diffs.listUnshownPaths(createChild(Map.of("typo", "fixed")), FUTURE))
+                .isEmpty();
+    }
+
+    @Test
+    void emptyDiffShowsNothing() throws IOException {
+        GitChange change = createChild(Map.of("typo", "fixed"));
+        assertThat(diffs.listUnshownPaths(change, List.of(change.commit()))).containsExactly("typo");
+    }
+
+    @Test
+    void approvalBeforeTheMergeOfTheInheritedCommitDidNotShowItsRevert() throws IOException {
+        GitChange change = createChild(Map.of("users.py", "remove()\n", "typo", "fixed"));
+        remote.checkOutRevision(remote.pushToMainline(Map.of("before", "text")));
+        remote.getCloneGit().runCommand("merge", "--no-ff", "--no-commit", guard);
+        remote.commitAndPush(TestRemote.MAINLINE, "Merge the guard");
+        remote.pushToMainline(Map.of("after", "text"));
+        mirror.fetchMainline();
+        assertThat(diffs.listUnshownPaths(change, Instant.ofEpochSecond(1))).containsExactly("users.py");
+        assertThat(diffs.listUnshownPaths(change, FUTURE)).isEmpty();
+    }
+
+    private GitChange createChild(Map<String, String> files) throws IOException {
+        String head = remote.createBranch("child", guard, files).commit();
+        mirror.fetchCommits(List.of(head));
+        return new GitChange("child", head, List.of(guard));
+    }
+}
