@@ -3,7 +3,9 @@ package io.mergeq.codehost.signin;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
+import com.nimbusds.oauth2.sdk.AuthorizationGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationRequest;
+import com.nimbusds.oauth2.sdk.RefreshTokenGrant;
 import com.nimbusds.oauth2.sdk.ResponseType;
 import com.nimbusds.oauth2.sdk.Scope;
 import com.nimbusds.oauth2.sdk.TokenRequest;
@@ -15,22 +17,38 @@ import com.nimbusds.oauth2.sdk.id.ClientID;
 import com.nimbusds.oauth2.sdk.id.State;
 import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
+import com.nimbusds.oauth2.sdk.token.RefreshToken;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
+import io.mergeq.codehost.JsonClient;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.Role;
 import io.mergeq.config.SignInConfig;
 import java.io.IOException;
 import java.net.URI;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
-/** The authorization code flow with PKCE, which Gitea and GitHub serve at the same paths. The user's token is not kept. */
+/** The authorization code flow with PKCE, which Gitea and GitHub serve at the same paths.  */
 public record OAuthClient(CodeHostConfig host, SignInConfig application, URI callbackUrl) {
     private static final int TIMEOUT_MS = 10_000;
     private static final int MAX_TEAM_PAGE_COUNT = 100;
 
     /** A user of the code host. */
     public record Account(String login, Role role) {}
+
+    /** The tokens with which mergeq reads a user's rights. {@code refreshToken} is empty if the access token does not expire. */
+    public record Grant(String accessToken, String refreshToken) {
+        @Override
+        public String toString() {
+            return "Grant[redacted]";
+        }
+    }
+
+    public OAuthClient withCallbackUrl(URI url) {
+        return new OAuthClient(host, application, url);
+    }
 
     public URI createAuthorizationUrl(String state, String codeVerifier) {
         // A GitHub App has permissions instead of scopes.
@@ -47,42 +65,60 @@ public record OAuthClient(CodeHostConfig host, SignInConfig application, URI cal
                 .toURI();
     }
 
-    /** Returns the user who granted {@code code}. Build logs are not public, so a public repository admits only its writers. */
-    public Account identifyUser(String code, String codeVerifier) throws SignInException {
-        String token = requestToken(code, codeVerifier);
-        String login = readResource("/user", token).path("login").asText();
-        JsonNode repository = readResource("/repos/" + host.repository(), token);
-        String permission = repository.path("private").asBoolean() ? "pull" : "push";
-        if (login.isEmpty() || !repository.path("permissions").path(permission).asBoolean()) {
+    /** Exchanges the authorization {@code code}. */
+    public Grant requestGrant(String code, String codeVerifier) throws SignInException {
+        return requestTokens(
+                new AuthorizationCodeGrant(new AuthorizationCode(code), callbackUrl, new CodeVerifier(codeVerifier)));
+    }
+
+    public Grant refreshGrant(Grant grant) throws SignInException {
+        return requestTokens(new RefreshTokenGrant(new RefreshToken(grant.refreshToken())));
+    }
+
+    /** Returns the user of {@code grant}. Build logs are not public, so a public repository admits only its writers. */
+    public Account identifyUser(Grant grant) throws SignInException {
+        try {
+            return readAccount(new JsonClient(host.getApiUrl().toString(), grant::accessToken));
+        } catch (CodeHostException e) {
+            throw new SignInException(e.getMessage() + (e.isRefusal() ? "; check that you have access to it" : ""), e);
+        }
+    }
+
+    private Account readAccount(JsonClient api) throws SignInException {
+        String login = Json.requireValue(api.getJson("/user"), "/login").asText();
+        JsonNode repository = api.getJson("/repos/" + host.repository());
+        String permission = Json.requireValue(repository, "/private").asBoolean() ? "pull" : "push";
+        if (!repository.path("permissions").path(permission).asBoolean()) {
             throw new SignInException(
                     "user " + login + " has no " + permission + " permission on " + host.repository());
         }
         Optional<String> team = application.administratorTeam();
         return new Account(
-                login, team.isPresent() && isTeamMember(team.get(), token) ? Role.ADMINISTRATOR : Role.SUBMITTER);
+                login, team.isPresent() && isTeamMember(team.get(), api) ? Role.ADMINISTRATOR : Role.SUBMITTER);
     }
 
-    private String requestToken(String code, String codeVerifier) throws SignInException {
+    private Grant requestTokens(AuthorizationGrant grant) throws SignInException {
         JsonNode response = sendRequest(new TokenRequest.Builder(
                         URI.create(host.url() + "/login/oauth/access_token"),
                         new ClientSecretPost(
                                 new ClientID(application.clientId()),
                                 new Secret(application.clientSecret().value())),
-                        new AuthorizationCodeGrant(
-                                new AuthorizationCode(code), callbackUrl, new CodeVerifier(codeVerifier)))
+                        grant)
                 .build()
                 .toHTTPRequest());
         // GitHub reports an error with status 200.
         if (!response.hasNonNull("access_token")) {
-            throw new SignInException("the code host refused the authorization code: "
+            throw new SignInException("the code host refused the authorization:  "
                     + response.path("error").asText());
         }
-        return response.get("access_token").asText();
+        return new Grant(
+                response.get("access_token").asText(),
+                response.path("refresh_token").asText());
     }
 
-    private boolean isTeamMember(String expectedTeam, String token) throws SignInException {
+    private boolean isTeamMember(String expectedTeam, JsonClient api) {
         for (int page = 1; page <= MAX_TEAM_PAGE_COUNT; page++) {
-            JsonNode teams = readResource("/user/teams?page=" + page, token);
+            List<JsonNode> teams = api.listElements("/user/teams?page=" + page);
             if (teams.isEmpty()) {
                 break;
             }
@@ -100,12 +136,6 @@ public record OAuthClient(CodeHostConfig host, SignInConfig application, URI cal
         return false;
     }
 
-    private JsonNode readResource(String path, String token) throws SignInException {
-        HTTPRequest request = new HTTPRequest(HTTPRequest.Method.GET, URI.create(host.getApiUrl() + path));
-        request.setAuthorization("Bearer " + token);
-        return sendRequest(request);
-    }
-
     private static JsonNode sendRequest(HTTPRequest request) throws SignInException {
         request.setAccept("application/json");
         request.setConnectTimeout(TIMEOUT_MS);
@@ -114,8 +144,9 @@ public record OAuthClient(CodeHostConfig host, SignInConfig application, URI cal
         try {
             HTTPResponse response = request.send();
             if (!response.indicatesSuccess()) {
-                throw new SignInException("the code host answered " + request.getURI() + " with status "
-                        + response.getStatusCode() + "; check that you have access to it");
+                String message =
+                        "the code host answered " + request.getURI() + " with status " + response.getStatusCode();
+                throw new SignInException(message, new CodeHostException(message, response.getStatusCode()));
             }
             return Json.MAPPER.readTree(Objects.requireNonNullElse(response.getBody(), ""));
         } catch (IOException e) {

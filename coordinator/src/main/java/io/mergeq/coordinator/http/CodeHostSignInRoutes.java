@@ -24,21 +24,23 @@ import java.util.regex.Pattern;
 
 /** Signs a browser in through the code host. A cookie holds the attempt, so that any coordinator can serve the callback. */
 final class CodeHostSignInRoutes {
-    /** Access and team membership are read only at sign-in, so this bounds how long a revoked right lasts. */
+
     private static final Duration SESSION_LIFETIME = Duration.ofHours(12);
 
     private static final Duration ATTEMPT_LIFETIME = Duration.ofMinutes(10);
     private static final String COOKIE_NAME = "mergeq-sign-in";
-    private static final Pattern ATTEMPT =
-            Pattern.compile("(?<state>[\\w-]+)\\.(?<verifier>[\\w-]{43,128})\\.(?<client>cli|web)");
+    private static final Pattern ATTEMPT = Pattern.compile(
+            "(?<state>[\\w-]+)\\.(?<verifier>[\\w-]{43,128})\\.(?:(?<callback>\\d)\\.(?<origin>\\d)\\.)?(?<client>cli|web)");
     private static final int MAX_CALLBACK_COUNT = 16;
 
     private final OAuthClient client;
     private final Authenticator authenticator;
     private final SignInLinks links;
+    private final SignInUrls urls;
     private final RequestLimit callbacks = new RequestLimit(MAX_CALLBACK_COUNT, "sign-ins");
 
-    private CodeHostSignInRoutes(OAuthClient client, Authenticator authenticator, SignInLinks links) {
+    private CodeHostSignInRoutes(OAuthClient client, Authenticator authenticator, SignInLinks links, SignInUrls urls) {
+        this.urls = urls;
         this.client = client;
         this.authenticator = authenticator;
         this.links = links;
@@ -54,7 +56,8 @@ final class CodeHostSignInRoutes {
         }
         OAuthClient client =
                 new OAuthClient(host, host.signIn().get(), URI.create(host.publicUrl() + SignInConfig.CALLBACK_PATH));
-        CodeHostSignInRoutes handlers = new CodeHostSignInRoutes(client, authenticator, links);
+        CodeHostSignInRoutes handlers =
+                new CodeHostSignInRoutes(client, authenticator, links, SignInUrls.create(config, host.publicUrl()));
         routes.get("/auth/login", handlers::startAttempt);
         routes.get(SignInConfig.CALLBACK_PATH, handlers::serveCallback);
         return List.of(new SignInMethods.Provider(
@@ -63,16 +66,26 @@ final class CodeHostSignInRoutes {
 
     private void startAttempt(Context context) {
         boolean isCli = context.queryParam("cli") != null;
-        // The callback gets only the cookies of the public URL's host. Behind a proxy, the request's own host is
-        // unknown.
+        // The callback gets only the cookies of its own host. Behind a proxy, the request's host is unknown.
         if (context.queryParam("redirected") == null) {
-            context.redirect(client.host().publicUrl() + "/auth/login?redirected=1" + (isCli ? "&cli=1" : ""));
+            int callbackIndex = urls.selectCallbackIndex();
+            context.redirect(urls.getUrl(callbackIndex) + "/auth/login?redirected=1&callback=" + callbackIndex
+                    + "&origin=" + urls.ownIndex() + (isCli ? "&cli=1" : ""));
             return;
         }
+        int callbackIndex = urls.parseIndex(context.queryParam("callback"));
+        int originIndex = urls.parseIndex(context.queryParam("origin"));
         String state = Token.generate().value();
         String verifier = Token.generate().value();
-        setCookie(context, state + "." + verifier + "." + (isCli ? "cli" : "web"), ATTEMPT_LIFETIME);
-        context.redirect(client.createAuthorizationUrl(state, verifier).toString());
+        String indexes = callbackIndex + originIndex == 0 ? "" : callbackIndex + "." + originIndex + ".";
+        setCookie(context, state + "." + verifier + "." + indexes + (isCli ? "cli" : "web"), ATTEMPT_LIFETIME);
+        context.redirect(createClient(callbackIndex)
+                .createAuthorizationUrl(state, verifier)
+                .toString());
+    }
+
+    private OAuthClient createClient(int callbackIndex) {
+        return client.withCallbackUrl(URI.create(urls.getUrl(callbackIndex) + SignInConfig.CALLBACK_PATH));
     }
 
     private void serveCallback(Context context) {
@@ -104,14 +117,16 @@ final class CodeHostSignInRoutes {
         if (grant == null || grant.isBlank()) {
             throw new SignInException("the code host granted no access");
         }
-        OAuthClient.Account account = client.identifyUser(grant, attempt.group("verifier"));
+        OAuthClient.Grant tokens =
+                createClient(urls.parseIndex(attempt.group("callback"))).requestGrant(grant, attempt.group("verifier"));
+        OAuthClient.Account account = client.identifyUser(tokens);
         String code = links.createCode(
                 authenticator.issueSession(new Identity(account.login(), account.role()), SESSION_LIFETIME));
         if (attempt.group("client").equals("cli")) {
             context.result("Paste this code into your own 'mergeq login'. It signs in as " + account.login()
                     + ", so give it to nobody.\n\n" + code + "\n");
         } else {
-            context.redirect(client.host().publicUrl() + "/#sign-in=" + code);
+            context.redirect(urls.getUrl(urls.parseIndex(attempt.group("origin"))) + "/#sign-in=" + code);
         }
     }
 

@@ -6,13 +6,12 @@ import io.mergeq.codehost.CodeHost;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.PushAccessCheck;
+import io.mergeq.loop.PeriodicTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,11 +37,11 @@ public final class GitCredentialRefresher implements AutoCloseable {
         GitCredentialRefresher refresher = new GitCredentialRefresher();
         String url = PushAccessCheck.removeCredentials(repository.url());
         if (url.startsWith(repository.codeHost().orElseThrow().url() + "/")) {
-            Future<?> unused = refresher.executor.scheduleWithFixedDelay(
-                    () -> refresher.refreshCredentials(host, url, mirror),
+            PeriodicTask.scheduleTask(
+                    refresher.executor,
                     0,
-                    REFRESH_INTERVAL.toSeconds(),
-                    TimeUnit.SECONDS);
+                    REFRESH_INTERVAL.toMillis(),
+                    () -> refresher.refreshCredentials(host, url, mirror));
             boolean ignored = Uninterruptibles.awaitUninterruptibly(refresher.firstAttempt, START_TIMEOUT);
         }
         return refresher;

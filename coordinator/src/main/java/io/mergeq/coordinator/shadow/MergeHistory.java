@@ -2,6 +2,7 @@ package io.mergeq.coordinator.shadow;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.MergeLookup;
 import io.mergeq.codehost.MergedPullRequest;
@@ -14,7 +15,9 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The merges on the host's mainline that follow the queue's. It holds nothing that a new leader needs. Not thread-safe. */
@@ -26,6 +29,9 @@ final class MergeHistory {
     private static final Duration MERGE_RECORD_TIMEOUT = Duration.ofSeconds(10);
 
     private static final int COMMIT_FIELD_COUNT = 4;
+
+    /** Bounds the requests for one directly pushed merge commit. */
+    private static final int MAX_SEARCH_DEPTH = 20;
 
     private record Commit(String id, List<String> parents, String author, String subject) {}
 
@@ -48,7 +54,7 @@ final class MergeHistory {
         this.clock = clock;
     }
 
-    /** Returns the merges after {@code start}, oldest first, or empty if it is no first-parent ancestor of the host's tip. */
+    /** Returns the merges after {@code start}, oldest first, or empty if it is no ancestor of the host's tip. */
     Optional<List<MainlineMerge>> listMerges(String start) throws GitException {
         int startIndex = Iterables.indexOf(merges, merge -> merge.baseCommit().equals(start));
         merges.subList(0, startIndex < 0 ? merges.size() : startIndex).clear();
@@ -66,17 +72,14 @@ final class MergeHistory {
         return Optional.of(List.copyOf(merges));
     }
 
-    /** Adds the merges after {@code knownCommit}, and returns false if that is no first-parent ancestor of the host's tip. */
+    /** Adds the merges after {@code knownCommit}, and returns false if that is no ancestor of the host's tip. */
     private boolean pollHost(String knownCommit) throws GitException {
         String tip = mirror.fetchMainline();
         if (!mirror.isOnMainline(knownCommit)) {
             return false;
         }
-        List<Commit> commits = readCommits(knownCommit + ".." + tip);
-        if (!commits.isEmpty() && commits.get(0).parents().indexOf(knownCommit) != 0) {
-            return false;
-        }
         try {
+            List<Commit> commits = tracePath(knownCommit, tip);
             merges.addAll(groupCommits(commits.subList(0, Math.min(commits.size(), MAX_MERGE_COUNT - merges.size()))));
         } catch (CodeHostException e) {
             throw new GitException("the merged pull requests cannot be read: " + e.getMessage());
@@ -84,9 +87,46 @@ final class MergeHistory {
         return true;
     }
 
+    /**
+     * Returns the commits through which the mainline moved from {@code knownCommit} to {@code tip}, each with its predecessor as
+     * its first parent. After {@code git pull} and a push, that predecessor is git's second parent.
+     */
+    private List<Commit> tracePath(String knownCommit, String tip) throws GitException {
+        Map<String, Commit> descendants = Maps.uniqueIndex(readCommits(knownCommit + ".." + tip), Commit::id);
+        List<Commit> path = new ArrayList<>();
+        for (Commit commit = descendants.get(tip); commit != null; ) {
+            List<String> candidates = commit.parents().stream()
+                    .filter(parent -> parent.equals(knownCommit) || descendants.containsKey(parent))
+                    .toList();
+            String predecessor = candidates.size() > 1
+                            && host.findMergedPullRequest(commit.id()).isEmpty()
+                            && hasFormerTip(candidates.get(1), candidates.get(0))
+                    ? candidates.get(1)
+                    : candidates.get(0);
+            path.add(new Commit(
+                    commit.id(),
+                    Stream.concat(Stream.of(predecessor), commit.parents().stream())
+                            .distinct()
+                            .toList(),
+                    commit.author(),
+                    commit.subject()));
+            commit = descendants.get(predecessor);
+        }
+        return Lists.reverse(path);
+    }
+
+    /** Returns whether a pull request's merge is among the first-parent ancestors of {@code side} that {@code otherSide} lacks. */
+    private boolean hasFormerTip(String side, String otherSide) throws GitException {
+        return mirror.getGit()
+                .runCommand("rev-list", "--first-parent", "--max-count=" + MAX_SEARCH_DEPTH, side, "^" + otherSide)
+                .output()
+                .lines()
+                .anyMatch(commit -> host.findMergedPullRequest(commit).isPresent());
+    }
+
     private List<Commit> readCommits(String range) throws GitException {
         List<String> fields = mirror.getGit()
-                .runCommand("log", "-z", "--first-parent", "--reverse", "--format=%H%x00%P%x00%an <%ae>%x00%s", range)
+                .runCommand("log", "-z", "--ancestry-path", "--format=%H%x00%P%x00%an <%ae>%x00%s", range)
                 .splitFields();
         return Lists.partition(fields, COMMIT_FIELD_COUNT).stream()
                 .map(row -> new Commit(row.get(0), List.of(row.get(1).split(" ")), row.get(2), row.get(3)))

@@ -18,6 +18,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MergeHistoryTest {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
@@ -80,6 +82,26 @@ class MergeHistoryTest {
 
         remote.getRemoteGit().runCommand("update-ref", "refs/heads/" + TestRemote.MAINLINE, start);
         assertThat(pollMerges(kept)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pushAfterGitPullFollowsTheMergeOnItsSecondParent(boolean pollsBetween) throws IOException {
+        String merged = recordMerge(pushCommit("merged"));
+        if (pollsBetween) {
+            assertThat(pollMerges(start).orElseThrow()).hasSize(1);
+        }
+        remote.checkOutRevision(
+                remote.createBranch("notes", start, Map.of("notes", "text")).commit());
+        remote.getCloneGit().runCommand("merge", "--no-ff", "--no-commit", merged);
+        String pushed = remote.commitAndPush(TestRemote.MAINLINE, "Merge branch main");
+        pollMerges(start);
+        assertThat(pollMerges(start).orElseThrow())
+                .extracting(MainlineMerge::baseCommit, MainlineMerge::commit)
+                .containsExactly(tuple(start, merged), tuple(merged, pushed));
+        assertThat(pollMerges(merged).orElseThrow())
+                .extracting(MainlineMerge::commit)
+                .containsExactly(pushed);
     }
 
     private Optional<List<MainlineMerge>> pollMerges(String commit) throws IOException {
