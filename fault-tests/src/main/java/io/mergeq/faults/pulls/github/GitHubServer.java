@@ -44,6 +44,8 @@ public final class GitHubServer implements TestHost {
     /** Names the {@code node_modules} directory with {@code @octokit/openapi} and {@code @octokit/graphql-schema}. */
     public static final String PACKAGES_VARIABLE = "OCTOKIT_NODE_MODULES";
 
+    public static final int APP_ID = RepositoryModel.APP_ID;
+
     private static final long PUSH_DETECTION_INTERVAL_MS = 500;
 
     private final Path directory;

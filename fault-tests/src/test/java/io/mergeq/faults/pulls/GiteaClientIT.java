@@ -1,0 +1,193 @@
+package io.mergeq.faults.pulls;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
+import io.mergeq.cli.testing.InstalledPrograms;
+import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.JsonClient;
+import io.mergeq.codehost.PullRequest;
+import io.mergeq.codehost.SetupChange;
+import io.mergeq.codehost.SetupRequirement;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.CodeHostCredentials;
+import io.mergeq.config.LoopbackPorts;
+import io.mergeq.config.Token;
+import io.mergeq.git.CommitFiles;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The client against a real Gitea, without a cluster. */
+class GiteaClientIT extends AbstractResponseFaultIT {
+    private GiteaServer gitea;
+    private Token administratorToken;
+    private JsonClient administrator;
+
+    @Override
+    TestHost startHost(Path directory) throws IOException {
+        InstalledPrograms.requireProgram("gitea");
+        Path settings = Files.writeString(root.resolve("settings.ini"), "[server]\nLFS_START_SERVER = true\n");
+        gitea = new GiteaServer(
+                directory, GiteaServer.createLoopbackUrl(LoopbackPorts.findFreeRange(1)), Optional.of(settings));
+        return gitea;
+    }
+
+    @Override
+    CodeHostCredentials readCredentials(Path directory) throws IOException {
+        return new CodeHostCredentials.AccessToken(new Token(Files.readString(directory.resolve("bot-token"))));
+    }
+
+    @Override
+    void prepareHost() throws IOException {
+        administratorToken =
+                new Token(Files.readString(root.resolve("host/admin-token")).strip());
+        administrator = new JsonClient(getServerUrl() + "/api/v1", administratorToken::value);
+        gitea.setPermission(GiteaServer.BOT, "admin");
+        gitea.sendAsAdministrator("POST", "/labels", Map.of("name", CodeHostConfig.DEFAULT_LABEL, "color", "#000000"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"wutong/monorepo", "guest/monorepo"})
+    void renamedBranchIsNotDeletableWhileAnotherPullRequestUsesIt(String target) throws IOException {
+        String branch = "fix-" + target.charAt(0);
+        long number = openPullRequest(branch, true);
+        administrator.sendJson(
+                "POST",
+                "/repos/" + target + "/pulls",
+                Map.of("head", "wutong:" + branch, "base", "release", "title", "Backport"));
+        gitea.closePullRequest(number);
+        CodeHost client = createClient();
+        PullRequest closed = readPullRequest(client, number);
+        assertThat(client.readBranchUsage(closed, branch).deletable()).isFalse();
+        gitea.sendAsAdministrator("PATCH", "/branches/" + branch, Map.of("name", branch + "-login"));
+        assertThat(client.readBranchUsage(closed, branch + "-login").deletable())
+                .isFalse();
+    }
+
+    @Test
+    void dependencyBlocksWithoutAnIssueTracker() throws IOException {
+        long blocker = openPullRequest("blocker", true);
+        long number = openPullRequest("dependent", true);
+        gitea.sendAsAdministrator("PATCH", "", Map.of("has_issues", false));
+        gitea.sendAsAdministrator(
+                "POST",
+                "/issues/" + number + "/dependencies",
+                Map.of("owner", "wutong", "repo", "monorepo", "index", blocker));
+        assertThat(findUnmetRequirement(createClient(), number).orElse("")).startsWith("it depends on");
+    }
+
+    @Test
+    void pullRequestStopsQualifyingAsSoonAsItsBranchIsDeleted() throws IOException {
+        long number = openPullRequest("removed", true);
+        // Without this hook, Gitea never closes the pull request.
+        gitea.setHooksEnabled(false, "post-receive");
+        repository.runGit("push", gitea.getPushUrl(AUTHOR), ":removed");
+        gitea.setHooksEnabled(true, "post-receive");
+        assertThat(findUnmetRequirement(createClient(), number)).contains("its branch was deleted");
+    }
+
+    @Test
+    void teamThatWritesOnlyIssuesCanAddLabels() throws IOException {
+        gitea.createTeam("writers", AUTHOR, "write", "write");
+        administrator.sendJson(
+                "POST",
+                "/orgs/wutong/teams",
+                Map.of(
+                        "name",
+                        "support",
+                        "includes_all_repositories",
+                        true,
+                        "permission",
+                        "read",
+                        "units_map",
+                        Map.of("repo.code", "read", "repo.pulls", "read", "repo.issues", "write")));
+        List<SetupRequirement.Result> results = evaluateSetup(false, new ArrayList<>());
+        for (JsonNode created : administrator.listElements("/orgs/wutong/teams")) {
+            if (created.path("name").asText().matches("writers|support")) {
+                administrator.sendJson("DELETE", "/teams/" + created.path("id"), null);
+            }
+        }
+        assertThat(results).anyMatch(result -> result.requirement().contains("is in team writers"));
+    }
+
+    @Test
+    void connectLocksNothingWhileABranchOrAnAllowlistIsInTheWayAndDisconnectKeepsATeam() throws IOException {
+        String path = "/branch_protections/main";
+        List<SetupChange> changes = new ArrayList<>();
+        repository.runGit("push", gitea.getPushUrl(AUTHOR), "main:mergeq");
+        gitea.sendAsAdministrator(
+                "PATCH", path, Map.of("enable_merge_whitelist", true, "merge_whitelist_usernames", List.of(REVIEWER)));
+        assertThat(evaluateSetup(true, changes))
+                .filteredOn(result -> !result.isSatisfied())
+                .map(SetupRequirement.Result::requirement)
+                .anyMatch(text -> text.startsWith("no branch is named mergeq"))
+                .anyMatch(text -> text.contains("existing merge allowlist"))
+                .anyMatch(text -> text.startsWith("branch main is protected"));
+
+        repository.runGit("push", gitea.getPushUrl(AUTHOR), ":mergeq");
+        gitea.sendAsAdministrator("PATCH", path, Map.of("enable_merge_whitelist", false));
+        assertThat(evaluateSetup(true, changes)).allMatch(SetupRequirement.Result::isSatisfied);
+        assertThatThrownBy(() -> repository.runGit("push", gitea.getPushUrl(AUTHOR), "main:mergeq/fence/a"))
+                .hasMessageContaining("protected");
+
+        gitea.sendAsAdministrator("PATCH", path, Map.of("push_whitelist_teams", List.of("Owners")));
+        JsonClient undoClient =
+                new JsonClient(getServerUrl() + "/api/v1/repos/" + TestHost.REPOSITORY, administratorToken::value);
+        assertThat(changes.get(changes.size() - 1).undoChange(undoClient).error())
+                .endsWith("edited push_whitelist_teams");
+    }
+
+    @Test
+    void lfsObjectOfAForkIsCopiedAndAMissingOneIsNamed() throws Exception {
+        String content = "the pixels of a logo";
+        CommitFiles.LfsObject object = new CommitFiles.LfsObject(
+                Hashing.sha256().hashString(content, UTF_8).toString(), content.length());
+        repository.createCommit("logo", repository.getInitialCommit(), Map.of("logo", "text"));
+        repository.runGit("push", gitea.getPushUrl(TestHost.CONTRIBUTOR), "logo");
+        long number = gitea.openPullRequest(TestHost.CONTRIBUTOR, "logo", "main", "Logo");
+        assertThat(createClient().copyLfsObjects(number, List.of(object)).orElseThrow())
+                .contains(object.oid());
+
+        String path = "/monorepo.git/info/lfs/objects/" + object.oid();
+        sendLfsRequest("PUT", "/" + TestHost.CONTRIBUTOR + path + "/" + object.size(), content);
+        assertThat(createClient().copyLfsObjects(number, List.of(object))).isEmpty();
+        assertThat(sendLfsRequest("GET", "/wutong" + path, "")).isEqualTo(content);
+    }
+
+    private String sendLfsRequest(String method, String path, String body) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(getServerUrl() + path))
+                .header(
+                        "Authorization",
+                        "Basic "
+                                + Base64.getEncoder()
+                                        .encodeToString(("root:" + administratorToken.value()).getBytes(UTF_8)))
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        return HttpClient.newHttpClient()
+                .send(request, HttpResponse.BodyHandlers.ofString())
+                .body();
+    }
+
+    private List<SetupRequirement.Result> evaluateSetup(boolean repairs, List<SetupChange> changes) throws IOException {
+        return SetupRequirement.evaluateAll(
+                createClient().listSetupRequirements(Optional.of(administratorToken), List.of()),
+                repairs,
+                changes::add);
+    }
+}
