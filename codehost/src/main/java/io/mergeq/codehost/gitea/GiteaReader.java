@@ -203,12 +203,18 @@ final class GiteaReader {
                 .toList();
         String headCommit = pull.at("/head/sha").asText();
         boolean fromFork = findHeadBranch(pull) == null;
+// An approval of any commit ends a request, such as that for a code owner, and a push does not renew it.
+List<String> requestedApprovers = reviewNodes.stream()
+.filter(review -> protection.blocksOnReviewRequests() && review.path("official").asBoolean() && review.path("state").asText().equals("APPROVED"))
+.map(review -> review.at("/user/login").asText()).filter(timeline::hasRequestedReview).toList();
         return new PullRequest.Requirements(
                 reviews,
                 counted -> obstacles.stream()
                         .findFirst()
                         .or(() -> Optional.ofNullable(
-                                protection.rules().findUnmetRequirement(headCommit, fromFork, counted, checks))),
+                                protection.rules().findUnmetRequirement(headCommit, fromFork, counted, checks))).or(() -> requestedApprovers.stream()
+.filter(user -> counted.stream().noneMatch(review -> review.user().equals(user) && review.approvesCommit(headCommit))).findFirst()
+.map(user -> "the latest commit lacks the requested approval by " + user)),
                 protection.rules().describeMissingApprovals(headCommit, fromFork, reviews) != null,
                 /* codeOwners= */ null);
     }
