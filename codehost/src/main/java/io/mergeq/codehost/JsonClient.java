@@ -89,6 +89,11 @@ public final class JsonClient {
         return findJson(path, 404);
     }
 
+    /** Like {@link #findJson(String)}, but only a repeated status 404 counts, because one can come from a proxy. */
+    public Optional<JsonNode> findJsonTwice(String path) {
+        return findJson(path).or(() -> findJson(path));
+    }
+
     /** Like {@link #getJson}, but returns empty for status 404, and for {@code absentStatus} unless that reports a rate limit. */
     public Optional<JsonNode> findJson(String path, int absentStatus) {
         HttpResponse<String> response = sendRequest("GET", path, null);

@@ -40,7 +40,7 @@ public record ApprovedDiff(Mirror mirror) {
 
     /** Returns the paths that {@code change} modifies. */
     public List<String> listOwnPaths(GitChange change) throws GitException {
-        return listModifiedPaths(computeBaseTree(change), change.commit());
+        return listModifiedPaths(new TreeMerger(mirror).computeBaseTree(change), change.commit());
     }
 
     /** Returns the paths in the host's diff of {@code head} against {@code targetTip}. */
@@ -54,17 +54,14 @@ public record ApprovedDiff(Mirror mirror) {
         Set<String> paths = new TreeSet<>();
         TreeMerger merger = new TreeMerger(mirror);
         for (String shownBase : shownBases) {
-            if (!change.baseCommits().equals(List.of(shownBase))) {
-                TreeMerger.Merge merge = merger.mergeCommit(
-                        computeBaseTree(change),
-                        List.of(shownBase),
-                        new CommitWriter(mirror)
-                                .writeInternalCommit(
-                                        mirror.readTreeId(change.commit()),
-                                        List.of(shownBase),
-                                        ChangeApplier.TRIAL_TIME_S,
-                                        ""));
-                paths.addAll(merge.conflictingPaths());
+            if (!change.baseCommits().equals(List.of(shownBase))
+                    || !change.computedBase().merges().isEmpty()) {
+                String base = merger.computeBaseTree(change);
+                TreeMerger.Merge merge = merger.mergeTrees(shownBase, base, change.commit());
+                paths.addAll(
+                        merge.clean() || !merge.conflictingPaths().isEmpty()
+                                ? merge.conflictingPaths()
+                                : listModifiedPaths(base, change.commit()));
                 paths.addAll(listModifiedPaths(merge.tree(), change.commit()));
             }
         }
@@ -113,19 +110,6 @@ public record ApprovedDiff(Mirror mirror) {
     }
 
     private List<String> listModifiedPaths(String oldTree, String newTree) throws GitException {
-        return mirror.getGit()
-                .runCommand("diff-tree", "-r", "-z", "--name-only", "--no-renames", oldTree, newTree)
-                .splitFields();
-    }
-
-    private String computeBaseTree(GitChange change) throws GitException {
-        List<String> commits = change.baseCommits();
-        String tree = mirror.readTreeId(commits.get(0));
-        for (int index = 1; index < commits.size(); index++) {
-            tree = new TreeMerger(mirror)
-                    .mergeCommit(tree, commits.subList(0, index), commits.get(index))
-                    .tree();
-        }
-        return tree;
+        return ModifiedPaths.listPaths(mirror.getGit(), oldTree, newTree);
     }
 }

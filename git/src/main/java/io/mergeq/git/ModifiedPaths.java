@@ -73,6 +73,12 @@ public final class ModifiedPaths {
                         .toList());
     }
 
+    /** Returns the paths in which two commits or trees differ, sorted. */
+    public static List<String> listPaths(Git git, String oldTree, String newTree) throws GitException {
+        return git.runCommand("diff-tree", "-r", "-z", "--name-only", "--ignore-submodules=none", oldTree, newTree)
+                .splitFields();
+    }
+
     /** Returns the paths of each of {@code diffs}. */
     public static List<Set<String>> readPaths(Git git, List<Diff> diffs) throws GitException {
         if (diffs.isEmpty()) {

@@ -30,8 +30,9 @@ final class GiteaBranches {
         if (childNumbers.isEmpty() && !deletes) {
             return CodeHost.BranchUsage.NONE;
         }
-        Optional<JsonNode> unprotected =
-                api.repository.findJson(GiteaApi.formatBranchPath(branch)).filter(json -> !GiteaApi.isProtected(json));
+        Optional<JsonNode> unprotected = api.repository
+                .findJsonTwice(GiteaApi.formatBranchPath(branch))
+                .filter(json -> !GiteaApi.isProtected(json));
         if (unprotected.isEmpty()) {
             return CodeHost.BranchUsage.NONE;
         }

@@ -89,7 +89,7 @@ final class GiteaHeadIndex {
 
     private void readPull(long number) {
         api.server
-                .findJson(repositoryPath + "/pulls/" + number)
+                .findJsonTwice(repositoryPath + "/pulls/" + number)
                 .ifPresentOrElse(this::recordPull, () -> headsByNumber.remove(number));
     }
 

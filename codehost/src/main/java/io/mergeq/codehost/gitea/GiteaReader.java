@@ -151,7 +151,8 @@ final class GiteaReader {
                 || api.repository
                         .findJson(GiteaApi.formatBranchPath(name))
                         .map(GiteaApi::isProtected)
-                        .orElse(false);
+                        // Status 404 contradicts a base that has a tip.
+                        .orElse(!base.path("sha").asText().isEmpty());
         return new PullRequest.BaseBranch(name, base.path("sha").asText(), isProtected);
     }
 
@@ -203,18 +204,26 @@ final class GiteaReader {
                 .toList();
         String headCommit = pull.at("/head/sha").asText();
         boolean fromFork = findHeadBranch(pull) == null;
-// An approval of any commit ends a request, such as that for a code owner, and a push does not renew it.
-List<String> requestedApprovers = reviewNodes.stream()
-.filter(review -> protection.blocksOnReviewRequests() && review.path("official").asBoolean() && review.path("state").asText().equals("APPROVED"))
-.map(review -> review.at("/user/login").asText()).filter(timeline::hasRequestedReview).toList();
+        // An approval of any commit ends a request, such as that for a code owner, and a push does not renew it.
+        List<String> requestedApprovers = reviewNodes.stream()
+                .filter(review -> protection.blocksOnReviewRequests()
+                        && review.path("official").asBoolean()
+                        && review.path("state").asText().equals("APPROVED"))
+                .map(review -> review.at("/user/login").asText())
+                .filter(timeline::hasRequestedReview)
+                .toList();
         return new PullRequest.Requirements(
                 reviews,
                 counted -> obstacles.stream()
                         .findFirst()
                         .or(() -> Optional.ofNullable(
-                                protection.rules().findUnmetRequirement(headCommit, fromFork, counted, checks))).or(() -> requestedApprovers.stream()
-.filter(user -> counted.stream().noneMatch(review -> review.user().equals(user) && review.approvesCommit(headCommit))).findFirst()
-.map(user -> "the latest commit lacks the requested approval by " + user)),
+                                protection.rules().findUnmetRequirement(headCommit, fromFork, counted, checks)))
+                        .or(() -> requestedApprovers.stream()
+                                .filter(user -> counted.stream()
+                                        .noneMatch(review ->
+                                                review.user().equals(user) && review.approvesCommit(headCommit)))
+                                .findFirst()
+                                .map(user -> "the latest commit lacks the requested approval by " + user)),
                 protection.rules().describeMissingApprovals(headCommit, fromFork, reviews) != null,
                 /* codeOwners= */ null);
     }
@@ -226,7 +235,7 @@ List<String> requestedApprovers = reviewNodes.stream()
         }
         String path = "/issues/" + pull.path("number").asLong() + "/dependencies";
         // Only status 404 of this route shows that the server's default disables dependencies.
-        if (enabled.isEmpty() && api.repository.findJson(path + "?limit=1").isEmpty()) {
+        if (enabled.isEmpty() && api.repository.findJsonTwice(path + "?limit=1").isEmpty()) {
             return List.of();
         }
         return api.listPages(path).stream()

@@ -42,10 +42,14 @@ record GiteaTimeline(List<JsonNode> events) {
     }
 
     /** Returns whether a review by {@code user} was requested, and that request was not removed by hand. */
-boolean hasRequestedReview(String user) {
-return Streams.findLast(streamEvents("review_request").filter(event -> event.at("/assignee/login").asText().equals(user))).filter(event -> !event.path("removed_assignee").asBoolean()).isPresent(); }
+    boolean hasRequestedReview(String user) {
+        return Streams.findLast(streamEvents("review_request")
+                        .filter(event -> event.at("/assignee/login").asText().equals(user)))
+                .filter(event -> !event.path("removed_assignee").asBoolean())
+                .isPresent();
+    }
 
-boolean hasEverHadReview() {
+    boolean hasEverHadReview() {
         return streamEvents("review").findAny().isPresent();
     }
 

@@ -4,13 +4,13 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.Caches;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.git.ModifiedPaths;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which approvals of a pull request cover what it would land, and applies the requirements to those. Thread-safe. */
 final class ApprovalRules {
-    private static final int MAX_NAMED_PATH_COUNT = 3;
+
     private static final int MAX_CACHE_SIZE = 50_000;
 
     private final CodeHost host;
@@ -87,8 +87,7 @@ final class ApprovalRules {
         return paths.isEmpty() || evaluateReviews(pullRequest, counted, entry).isEmpty()
                 ? Optional.empty()
                 : Optional.of("rebase and request a new approval: the approved diff does not show the edits to "
-                        + String.join(", ", Iterables.limit(paths, MAX_NAMED_PATH_COUNT))
-                        + (paths.size() > MAX_NAMED_PATH_COUNT ? " and others" : ""));
+                        + ModifiedPaths.formatPaths(paths));
     }
 
     private List<String> listUnshownPaths(BranchRules.Review review, QueueEntry entry) {

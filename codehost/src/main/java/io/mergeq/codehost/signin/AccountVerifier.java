@@ -4,8 +4,11 @@ import com.google.common.base.Ticker;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.mergeq.codehost.CodeHostException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rights of signed-in users again, each with the user's own grant. Thread-safe. */
@@ -15,6 +18,12 @@ public final class AccountVerifier {
 
     private static final Duration OUTAGE_RETRY_DELAY = Duration.ofSeconds(5);
 
+    /** Bounds the threads that wait for a host that does not answer. */
+    private static final int MAX_CONCURRENT_CALL_COUNT = 64;
+
+    private static final Duration PERMIT_TIMEOUT = Duration.ofMillis(20);
+
+    private final Semaphore permits = new Semaphore(MAX_CONCURRENT_CALL_COUNT);
     private final OAuthClient client;
     private final Ticker ticker;
     private final LoadingCache<OAuthClient.Grant, Verification> verifications = CacheBuilder.newBuilder()
@@ -28,7 +37,15 @@ public final class AccountVerifier {
 
     /** Returns the present account of the user who signed in with {@code grant}, or throws if that user could not sign in now. */
     public OAuthClient.Account verifyAccount(OAuthClient.Grant grant) throws SignInException {
-        return verifications.getUnchecked(grant).getAccount();
+        if (!Uninterruptibles.tryAcquireUninterruptibly(permits, PERMIT_TIMEOUT)) {
+            String message = MAX_CONCURRENT_CALL_COUNT + " requests already wait for it";
+            throw new SignInException(message, new CodeHostException(message));
+        }
+        try {
+            return verifications.getUnchecked(grant).getAccount();
+        } finally {
+            permits.release();
+        }
     }
 
     /** The latest result for one sign-in. */

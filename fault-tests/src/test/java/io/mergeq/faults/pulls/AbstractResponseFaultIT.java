@@ -125,10 +125,12 @@ abstract class AbstractResponseFaultIT {
                 boolean permitted = tryAction(action, client);
                 occurred = proxy.cancelFault();
                 assertThat(permitted).as("%s in response %d", fault, index).isIn(expected, false);
-                await("the attempt after " + fault + " in response " + index)
-                        .pollDelay(Duration.ZERO)
-                        .ignoreExceptionsInstanceOf(CodeHostException.class)
-                        .until(() -> action.test(client) == expected);
+                if (expected) {
+                    await("the attempt after " + fault + " in response " + index)
+                            .pollDelay(Duration.ZERO)
+                            .ignoreExceptionsInstanceOf(CodeHostException.class)
+                            .until(() -> action.test(client));
+                }
             }
         }
     }

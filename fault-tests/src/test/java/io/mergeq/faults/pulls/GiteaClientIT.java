@@ -1,10 +1,9 @@
 package io.mergeq.faults.pulls;
 
-import static org.awaitility.Awaitility.await;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
@@ -104,26 +103,31 @@ class GiteaClientIT extends AbstractResponseFaultIT {
         assertThat(findUnmetRequirement(createClient(), number)).contains("its branch was deleted");
     }
 
-    @Test void requestedReviewerMustApproveTheLatestCommit() throws IOException {
-String owner = TestHost.WRITERS.get(2);
-long number = openPullRequest("owned", true);
-String first = readPullRequest(createClient(), number).headCommit();
-gitea.sendAsAdministrator("PATCH", "/branch_protections/main", Map.of("block_on_official_review_requests", true));
-gitea.sendAsAdministrator("POST", "/pulls/" + number + "/requested_reviewers", Map.of("reviewers", List.of(owner)));
-gitea.submitReview(number, owner, first, true);
-String second = repository.createCommit("owned", first, Map.of("unreviewed", "text"));
-repository.runGit("push", gitea.getPushUrl(AUTHOR), "owned");
-gitea.setRequiredCheck(second, true);
-gitea.submitReview(number, REVIEWER, second, true);
-CodeHost client = createClient();
-await().until(() -> readPullRequest(client, number).headCommit().equals(second));
-assertThat(findUnmetRequirement(client, number)).contains("the latest commit lacks the requested approval by " + owner);
-gitea.submitReview(number, owner, second, true);
-assertThat(findUnmetRequirement(client, number)).isEmpty(); }
+    @Test
+    void requestedReviewerMustApproveTheLatestCommit() throws IOException {
+        String owner = TestHost.WRITERS.get(2);
+        long number = openPullRequest("owned", true);
+        String first = readPullRequest(createClient(), number).headCommit();
+        gitea.sendAsAdministrator(
+                "PATCH", "/branch_protections/main", Map.of("block_on_official_review_requests", true));
+        gitea.sendAsAdministrator(
+                "POST", "/pulls/" + number + "/requested_reviewers", Map.of("reviewers", List.of(owner)));
+        gitea.submitReview(number, owner, first, true);
+        String second = repository.createCommit("owned", first, Map.of("unreviewed", "text"));
+        repository.runGit("push", gitea.getPushUrl(AUTHOR), "owned");
+        gitea.setRequiredCheck(second, true);
+        gitea.submitReview(number, REVIEWER, second, true);
+        CodeHost client = createClient();
+        await().until(() -> readPullRequest(client, number).headCommit().equals(second));
+        assertThat(findUnmetRequirement(client, number))
+                .contains("the latest commit lacks the requested approval by " + owner);
+        gitea.submitReview(number, owner, second, true);
+        assertThat(findUnmetRequirement(client, number)).isEmpty();
+    }
 
-@Test
+    @Test
     void teamThatWritesOnlyIssuesCanAddLabels() throws IOException {
-        gitea.createTeam("writers", AUTHOR, "write", "write");
+        gitea.createTeam("writers", TestHost.WRITERS.get(3), "write", "write");
         administrator.sendJson(
                 "POST",
                 "/orgs/wutong/teams",

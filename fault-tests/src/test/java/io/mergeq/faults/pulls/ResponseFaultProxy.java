@@ -19,6 +19,7 @@ final class ResponseFaultProxy implements AutoCloseable {
     enum Fault {
         NO_BODY,
         EMPTY_OBJECT,
+        NOT_FOUND,
         ERROR,
         /** The host executes the request, and the client gets status 502. */
         LOST_REPLY
@@ -65,8 +66,8 @@ final class ResponseFaultProxy implements AutoCloseable {
 
     private void forwardRequest(Context context) throws IOException, InterruptedException {
         Fault applied = remainingCount.getAndDecrement() == 0 ? fault : null;
-        if (applied == Fault.ERROR) {
-            context.status(500);
+        if (applied == Fault.ERROR || applied == Fault.NOT_FOUND) {
+            context.status(applied == Fault.ERROR ? 500 : 404);
             return;
         }
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(target

@@ -41,7 +41,8 @@ record ShadowScenario(GiteaServer server, Deployment deployment) {
 
         assertThat(deployment.disconnectHost()).contains("Disconnected.", "statuses and comments");
 
-        queued.awaitVerdict(ChangeState.CANCELLED); deployment.getClient().getControls().resumeLanding();
+        queued.awaitVerdict(ChangeState.CANCELLED);
+        deployment.getClient().getControls().resumeLanding();
         assertThat(readSettings(server)).isEqualTo(initialSettings);
         assertThat(runGit("ls-remote", server.getCloneUrl())).doesNotContain("mergeq");
     }
