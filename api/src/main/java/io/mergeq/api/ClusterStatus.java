@@ -1,6 +1,7 @@
 package io.mergeq.api;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterStatus(
         NodeStatus node, List<WorkerStatus> workers, List<String> drainedWorkers, List<LostWorker> lostWorkers) {
+    public ClusterStatus {
+        // Release 0.2 omits it.
+        lostWorkers = Objects.requireNonNullElse(lostWorkers, List.of());
+    }
+
     /** A worker without a session, whose last one expired within the past day. */
     public record LostWorker(String name, int slotCount, long lostAtMs) {}
 

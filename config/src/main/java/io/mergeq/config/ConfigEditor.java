@@ -77,7 +77,7 @@ public record ConfigEditor(Path file) {
 
     /** Replaces {@link #file} with {@code sourceFile}, edited from {@code before} to {@code after}. */
     void writeDifference(Path sourceFile, YamlDocument before, YamlDocument after) throws IOException {
-        DumperOptions options = new DumperOptions();
+        DumperOptions options = YamlDocument.createDumperOptions();
         options.setProcessComments(true);
         options.setSplitLines(false);
         options.setDefaultFlowStyle(DumperOptions.FlowStyle.BLOCK);

@@ -39,6 +39,7 @@ public record CoordinatorConfig(
     public static final List<Integer> CLUSTER_SIZES = List.of(1, 3, 5);
 
     private static final int MAX_PEER_COUNT = 7;
+    private static final int LINEAGE_LENGTH = 12;
     private static final String RESTORED_ID_PREFIX = "restored-";
     private static final String FORMAT = "mergeq-coordinator/1";
 
@@ -120,9 +121,16 @@ public record CoordinatorConfig(
                 .putFieldIfPresent("repository", repository.map(RepositoryConfig::toYaml));
     }
 
-    /** Returns a new {@link #clusterId} for which {@link #isRestored} holds. */
-    public static String createRestoredClusterId() {
-        return RESTORED_ID_PREFIX + UUID.randomUUID();
+    /** Returns a new {@link #clusterId} for which {@link #isRestored} holds, with the lineage of {@code backupClusterId}. */
+    public static String createRestoredClusterId(String backupClusterId) {
+        return RESTORED_ID_PREFIX + getLineage(backupClusterId) + "-" + UUID.randomUUID();
+    }
+
+    /** Returns letters and digits that a cluster shares only with those that were restored from its backups, or from theirs. */
+    public static String getLineage(String clusterId) {
+        return clusterId.matches(RESTORED_ID_PREFIX + "\\w{" + LINEAGE_LENGTH + "}-.*")
+                ? clusterId.substring(RESTORED_ID_PREFIX.length(), RESTORED_ID_PREFIX.length() + LINEAGE_LENGTH)
+                : new Token(clusterId).computeHash().hex().substring(0, LINEAGE_LENGTH);
     }
 
     /** Returns whether the cluster began with a backup, and so must never start empty. */

@@ -9,7 +9,8 @@ import org.yaml.snakeyaml.parser.ParserException;
 import org.yaml.snakeyaml.parser.ParserImpl;
 import org.yaml.snakeyaml.reader.StreamReader;
 
-/** Refuses a value whose leading {@code !} YAML would remove as a tag, which inverts the result of a shell command. */
+/** Refuses a value whose leading {@code !} YAML would remove as a tag, which inverts the result of a shell command. Also refuses
+ * {@code !!binary}, whose Base64 text would run as the command. */
 final class UntaggedParser extends ParserImpl {
     UntaggedParser(Reader input, LoaderOptions options) {
         super(new StreamReader(input), options);
@@ -20,7 +21,7 @@ final class UntaggedParser extends ParserImpl {
         Event event = super.getEvent();
         if (event instanceof ScalarEvent scalar
                 && scalar.getTag() != null
-                && !scalar.getTag().startsWith(Tag.PREFIX)) {
+                && (!scalar.getTag().startsWith(Tag.PREFIX) || scalar.getTag().equals(Tag.BINARY.getValue()))) {
             throw new ParserException(
                     null,
                     null,

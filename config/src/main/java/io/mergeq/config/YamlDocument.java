@@ -31,10 +31,17 @@ final class YamlDocument {
 
     void writeFile(Path file) throws IOException {
         Path directory = file.toAbsolutePath().resolveSibling("").normalize();
-        DumperOptions options = new DumperOptions();
+        DumperOptions options = createDumperOptions();
         // With an alias, an edit of one field would change another.
         options.setDereferenceAliases(true);
         PrivateFiles.replaceFile(file, new Yaml(options).dumpAsMap(convertValue(this, directory)));
+    }
+
+    static DumperOptions createDumperOptions() {
+        DumperOptions options = new DumperOptions();
+        // The default would write a text with a control character as Base64.
+        options.setNonPrintableStyle(DumperOptions.NonPrintableStyle.ESCAPE);
+        return options;
     }
 
     static Object convertValue(Object value, Path directory) {

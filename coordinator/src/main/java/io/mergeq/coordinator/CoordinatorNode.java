@@ -24,6 +24,7 @@ import io.mergeq.coordinator.jobs.JobScheduler;
 import io.mergeq.coordinator.landing.Lander;
 import io.mergeq.coordinator.landing.LanderThread;
 import io.mergeq.coordinator.landing.LandingCheck;
+import io.mergeq.coordinator.landing.LandingGuard;
 import io.mergeq.coordinator.landing.LandingQueue;
 import io.mergeq.coordinator.landing.MainlineRecorder;
 import io.mergeq.coordinator.landing.ShadowLandingRepository;
@@ -195,6 +196,7 @@ public final class CoordinatorNode implements AutoCloseable {
                     InstantSource.system(),
                     /* minPushInterval= */ Duration.ZERO,
                     follower,
+                    LandingGuard.NONE,
                     () -> UUID.randomUUID().toString());
             addCloseAction(LanderThread.start(service, lander)::close);
             return Optional.of(new RepositoryServices(branches, Optional.empty()));
@@ -210,7 +212,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 inspector,
                 InstantSource.system(),
                 options,
-                pullRequests.map(LandingCheck.class::cast).orElse(new DisconnectedCheck(service)));
+                pullRequests.map(LandingCheck.class::cast).orElse(new DisconnectedCheck(service)),
+                CoordinatorConfig.getLineage(config.clusterId()));
         addCloseAction(LanderThread.start(service, lander)::close);
         return Optional.of(new RepositoryServices(branches, pullRequests));
     }

@@ -33,6 +33,11 @@ public record Membership(Set<String> voterIds, Set<String> oldVoterIds, Set<Stri
         return new Membership(Set.copyOf(voterIds), Set.of());
     }
 
+    /** Returns the refusal to add {@code memberId} again. {@code add-coordinator} recognizes it, also from earlier releases. */
+    public static String describeRemovedId(String memberId) {
+        return "the id " + memberId + " of a removed coordinator cannot be used again";
+    }
+
     /** Returns the sorted ids of the voters and the learners. */
     public Set<String> getMemberIds() {
         return ImmutableSortedSet.copyOf(Sets.union(getAllVoterIds(), learnerIds));

@@ -43,6 +43,11 @@ public interface ReplicatedLog<C> extends AutoCloseable {
         return 0;
     }
 
+    /** If the loss of a majority started the current epoch, returns the time of the last entry that was known to be committed, or 0. */
+    default Optional<Long> findLossTimeMs() {
+        return Optional.empty();
+    }
+
     ReplicationStatus getStatus();
 
     /** Stops the node. The state machine receives no call after this returns. */

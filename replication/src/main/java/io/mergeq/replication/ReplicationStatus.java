@@ -6,7 +6,8 @@ import java.util.Optional;
 /**
  * A node's local view, for health reports.
  *
- * @param ready whether the node has passed the restart gate, is a voter and has heard from a leader within an election timeout
+ * @param ready whether the node has passed the restart gate, is a voter, has heard from a leader within an election timeout,
+ *     and has not failed every read for seconds
  * @param awaitedPeerIds the peers whose answer the restart gate still needs
  */
 public record ReplicationStatus(
@@ -33,5 +34,10 @@ public record ReplicationStatus(
 
     public boolean isLeader() {
         return role == Role.LEADER;
+    }
+
+    public ReplicationStatus withoutReadiness() {
+        return new ReplicationStatus(
+                nodeId, role, term, leaderId, lastLogIndex, committedIndex, appliedIndex, false, awaitedPeerIds);
     }
 }

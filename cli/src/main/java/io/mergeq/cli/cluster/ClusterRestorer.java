@@ -47,7 +47,8 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
         requireStoppedNodes();
         try (RestoredQueue queue =
                 RestoredQueue.loadBackup(archive, loadCoordinators().get(0), clock)) {
-            replaceClusterId(CoordinatorConfig.createRestoredClusterId());
+            replaceClusterId(CoordinatorConfig.createRestoredClusterId(
+                    queue.getMetadata().clusterId()));
             List<CoordinatorConfig> coordinators = loadCoordinators();
             CoordinatorConfig first = coordinators.get(0);
             String suffix = ".before-restore-" + clock.millis();

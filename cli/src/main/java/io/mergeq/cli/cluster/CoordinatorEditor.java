@@ -43,6 +43,7 @@ final class CoordinatorEditor {
     private final Map<Path, WorkerConfig> workers = new LinkedHashMap<>();
     private final Map<Path, ClientConfig> clients = new LinkedHashMap<>();
     private final CoordinatorConfig firstCoordinator;
+    private int skippedNameCount;
 
     /** Loads every file, so that an invalid one is reported before anything changes. */
     CoordinatorEditor(ClusterDirectory directory) throws IOException {
@@ -67,9 +68,15 @@ final class CoordinatorEditor {
 
     /** Returns whether {@code name} is a coordinator, or one whose replacement was interrupted. */
     boolean isReplaceable(String name) throws IOException {
-        return coordinators.values().stream().anyMatch(config -> config.nodeId().equals(name))
+        return listNames().contains(name)
                 || (Files.exists(directory.root().resolve(name + REMOVED_SUFFIX))
-                        && Files.exists(getStagingDirectory(chooseName())));
+                        && MoreFiles.listFiles(directory.root()).stream()
+                                .anyMatch(entry -> String.valueOf(entry.getFileName())
+                                        .matches(NodeRole.COORDINATOR + "-\\d+\\.tmp")));
+    }
+
+    List<String> listNames() {
+        return coordinators.values().stream().map(CoordinatorConfig::nodeId).toList();
     }
 
     /** Returns the URLs at which the files of the coordinators and the administrator expect a coordinator. */
@@ -81,8 +88,9 @@ final class CoordinatorEditor {
                 .toList();
     }
 
-    private String chooseName() throws IOException {
-        return NodeRole.COORDINATOR + "-" + (findHighestNumber() + 1);
+    /** Makes {@link #defineCoordinator} choose a later name, because the cluster has removed one whose directory is gone. */
+    void skipName() {
+        skippedNameCount++;
     }
 
     private Path getStagingDirectory(String name) {
@@ -99,7 +107,7 @@ final class CoordinatorEditor {
         if (basePort.orElse(0) >= HostPort.MAX_PORT) {
             throw new CommandException(ExitStatus.USAGE_ERROR, "--base-port must be less than " + HostPort.MAX_PORT);
         }
-        String name = chooseName();
+        String name = NodeRole.COORDINATOR + "-" + (findHighestNumber() + 1 + skippedNameCount);
         // An interrupted command may have written this peer already.
         List<HostPort> usedAddresses = firstCoordinator.peers().stream()
                 .filter(peer -> !peer.id().equals(name))

@@ -1,6 +1,7 @@
 package io.mergeq.cli.cluster;
 
 import io.mergeq.api.AddCoordinatorRequest;
+import io.mergeq.api.ApiException;
 import io.mergeq.api.MembershipDetail;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.Converters;
@@ -8,6 +9,7 @@ import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.config.HostPort;
 import io.mergeq.config.Peer;
+import io.mergeq.replication.Membership;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
@@ -56,17 +58,29 @@ final class NewCoordinatorOptions {
                 throw new CommandException(
                         ExitStatus.NEGATIVE_RESULT, directory.root() + " has no coordinator " + replacedName);
             }
-            Peer peer = editor.defineCoordinator(host.orElse(HostPort.LOOPBACK_HOST), basePort);
-            MembershipDetail membership = editor.createClient()
-                    .getMembership()
-                    .addCoordinator(new AddCoordinatorRequest(peer.id(), replacedName));
+            Peer peer;
+            MembershipDetail membership;
+            while (true) {
+                peer = editor.defineCoordinator(host.orElse(HostPort.LOOPBACK_HOST), basePort);
+                try {
+                    membership = editor.createClient()
+                            .getMembership()
+                            .addCoordinator(new AddCoordinatorRequest(peer.id(), replacedName));
+                    break;
+                } catch (ApiException e) {
+                    if (!String.valueOf(e.getMessage()).contains(Membership.describeRemovedId(peer.id()))) {
+                        throw e;
+                    }
+                    editor.skipName();
+                }
+            }
             Path nodeDirectory =
                     editor.addCoordinator(peer, Stream.ofNullable(replacedName).toList());
             Result result = new Result(peer.id(), peer.httpAddress().host(), nodeDirectory.toString(), membership);
             output.printResult(result, writer -> {
                 writer.printf(
                         "Added %s%s. It votes once it has started and caught up.%n",
-                        peer.id(), replacedName == null ? "" : " and removed " + replacedName);
+                        result.name(), replacedName == null ? "" : " and removed " + replacedName);
                 printNextSteps(result, editor.isLocalCluster(), directory.root(), writer);
             });
         }

@@ -2,6 +2,7 @@ package io.mergeq.cli.cluster;
 
 import io.mergeq.api.RecoveryReport;
 import io.mergeq.api.RecoveryRequest;
+import io.mergeq.cli.CommandException;
 import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
@@ -45,14 +46,32 @@ final class RecoverCommand implements Callable<Integer> {
         try (FileChannel unused = directory.acquireLock()) {
             CoordinatorEditor editor = new CoordinatorEditor(directory);
             editor.createClient().requireNoAnswer(editor.listUrls(), lostNames);
-            RecoveryReport report =
-                    editor.createClient().getMembership().recoverCluster(new RecoveryRequest(lostNames, confirmed));
+            if (confirmed) {
+                requestRecovery(editor, false);
+            }
+            RecoveryReport report = requestRecovery(editor, confirmed);
             if (confirmed) {
                 editor.removeCoordinators(lostNames);
             }
             output.printResult(report, writer -> printReport(report, writer));
         }
         return confirmed ? ExitStatus.SUCCESS : ExitStatus.NEGATIVE_RESULT;
+    }
+
+    /** Also checks the answering coordinator's view, which lacks the coordinators that were added while it was down. */
+    private RecoveryReport requestRecovery(CoordinatorEditor editor, boolean confirms) {
+        RecoveryReport report =
+                editor.createClient().getMembership().recoverCluster(new RecoveryRequest(lostNames, confirms));
+        List<String> unknownNames = editor.listNames().stream()
+                .filter(name -> !lostNames.contains(name) && !report.survivors().contains(name))
+                .toList();
+        if (!confirms && !unknownNames.isEmpty()) {
+            throw new CommandException(
+                    ExitStatus.NEGATIVE_RESULT,
+                    "coordinators " + report.survivors() + " do not know " + unknownNames
+                            + ", which may have later requests; restart them with the current coordinator.yaml and ca.pem, or declare those lost too");
+        }
+        return report;
     }
 
     private void printReport(RecoveryReport report, PrintWriter writer) {

@@ -1,10 +1,12 @@
 package io.mergeq.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.testing.CommandResult;
 import io.mergeq.cli.testing.InProcessCommands;
+import io.mergeq.config.BuildConfig;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.CoordinatorConfig;
@@ -22,6 +24,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -197,6 +200,20 @@ class ClusterCommandTest {
                         root.resolve("tools").toString());
         assertThat(WorkerConfig.load(file).build().orElseThrow().command())
                 .isEqualTo("make all # Not a comment of the file.\nmake test\n");
+    }
+
+    @Test
+    void writesAControlCharacterAsAnEscapeAndRefusesBase64() throws IOException {
+        runClusterCommand("init", "a.invalid").assertSuccess();
+        Path file = root.resolve("worker/worker.yaml");
+        BuildConfig build = new BuildConfig("/repository.git", "echo '\u001b[1mTests'; make", Duration.ofHours(1));
+
+        new ConfigEditor(file).updateWorker(config -> config.withBuild(build));
+        WorkerConfig.load(file).save(file);
+
+        assertThat(WorkerConfig.load(file).build().orElseThrow().command()).isEqualTo(build.command());
+        Files.writeString(file, Files.readString(file).replaceAll("command: .*", "command: !!binary bWFrZQ=="));
+        assertThatThrownBy(() -> WorkerConfig.load(file)).hasMessageContaining("is a tag");
     }
 
     @Test

@@ -6,6 +6,8 @@ import static io.mergeq.cli.testing.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.config.ClientConfig;
@@ -55,6 +57,7 @@ class MembershipIT {
             assertChangeLands(createClient(), "third");
             assertThat(cluster.runCommand("events", "--json").standardOutput()).contains("session_closed");
 
+            MoreFiles.deleteRecursively(root.resolve("coordinator-4.removed"), RecursiveDeleteOption.ALLOW_INSECURE);
             runMergeq("cluster", "add-coordinator", "--data-dir", root).assertSuccess();
             JsonNode membership = runMergeq(
                             "cluster", "remove-coordinator", "coordinator-5", "--data-dir", root, "--json")

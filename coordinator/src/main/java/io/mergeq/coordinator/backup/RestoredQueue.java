@@ -44,7 +44,7 @@ public final class RestoredQueue implements Closeable {
             // starts a further epoch at the cluster's time, and that one skips the ids and cursors.
             queueTimeMs = store.getView().getTimeMs();
             long epoch = Math.max(nowMs, queueTimeMs + 1);
-            List<Command> commands = new ArrayList<>(EpochCommands.createCommands(epoch, ledger, leaseMs));
+            List<Command> commands = new ArrayList<>(EpochCommands.createCommands(epoch, null, ledger, leaseMs));
             // The pause directly follows StartEpoch, because a finished build can land a change.
             commands.add(
                     1,

@@ -11,6 +11,7 @@ import io.mergeq.coordinator.routing.LeaderRouter;
 import io.mergeq.coordinator.routing.LeaderService;
 import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.SessionId;
@@ -30,6 +31,11 @@ import org.slf4j.LoggerFactory;
 /** Assembles a coordinator's logic, and exposes its entry points for clients, workers and peers. */
 public final class Controller {
     private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
+
+    private static final long FOLLOWER_SYNCHRONIZATION_MS = 10_000;
+
+    /** Lets the clock synchronize first. */
+    private static final long FIRST_DIGEST_DELAY_MS = 1_000;
 
     private final ControlSettings settings;
     private final EventLoop loop;
@@ -73,6 +79,14 @@ public final class Controller {
     /** Starts reacting to the replica. Any thread may call it. */
     public void start() {
         loop.execute(() -> replica.setListener(new ReplicaListener()));
+        loop.handleCompletion(
+                replica.awaitReadySequence(),
+                sequence -> {
+                    synchronizeFollowerClock();
+                    loop.scheduleTask(FIRST_DIGEST_DELAY_MS, this::requestDigest);
+                    loop.scheduleTask(FIRST_DIGEST_DELAY_MS + StateDigests.INTERVAL_MS, this::requestDigest);
+                },
+                error -> {});
     }
 
     public QueueService getQueueService() {
@@ -97,6 +111,27 @@ public final class Controller {
                 .filter(id -> !id.equals(settings.nodeId()))
                 .map(peersById)
                 .toList();
+    }
+
+    /** After a replay the queue's clock lags by the age of the last entry, which would delay this node's first term. */
+    private void synchronizeFollowerClock() {
+        if (replica.getLeaderTerm() == null) {
+            ClockSynchronizer synchronizer = new ClockSynchronizer(
+                    loop, replica.getClock(), selectPeers(log.getMembership().getMemberIds()), () -> {});
+            synchronizer.start();
+            loop.scheduleTask(FOLLOWER_SYNCHRONIZATION_MS, synchronizer::stop);
+        }
+    }
+
+    /** Only an entry has a digest, so a replica whose replay has diverged would serve an idle queue unchecked. */
+    private void requestDigest() {
+        if (StateDigests.isDigestDue(
+                replica.getStore().getView().getTimeMs(), replica.getClock().getNowMs())) {
+            loop.handleCompletion(
+                    queueService.executeCommand(new Command.AdvanceTime()),
+                    rejection -> {},
+                    error -> LOGGER.debug("Cannot commit an entry for a digest", error));
+        }
     }
 
     private void startTerm(long term) {

@@ -9,6 +9,7 @@ import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.ledger.WorkerSession;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first entry after a recovery or restore. Lost entries may have funded builds that still run, so the entry ends every
@@ -26,9 +27,10 @@ public final class EpochCommands {
      * Blocks funding first, because the state machine funds checks itself. Cancels the builds before it closes their sessions,
      * because a lost build can count against its change.
      */
-    public static List<Command> createCommands(long epoch, SlotLedger ledger, long configuredLeaseMs) {
+    public static List<Command> createCommands(
+            long epoch, @Nullable Long committedUntilMs, SlotLedger ledger, long configuredLeaseMs) {
         List<Command> commands = new ArrayList<>();
-        commands.add(new Command.StartEpoch(epoch, computeLeaseMs(ledger, configuredLeaseMs)));
+        commands.add(new Command.StartEpoch(epoch, computeLeaseMs(ledger, configuredLeaseMs), committedUntilMs));
         List<Build> slotHolders = new ArrayList<>(ledger.getJobRuns());
         for (Build build : ledger.getChargedBuilds()) {
             if (build.hasJobs()) {

@@ -10,6 +10,7 @@ import io.mergeq.coordinator.planning.PlannerReplica;
 import io.mergeq.coordinator.routing.CommandBatcher;
 import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
@@ -145,9 +146,12 @@ final class LeaderTerm {
     private void proposeEpoch() {
         if (!epochProposed) {
             epochProposed = true;
+            Long committedUntilMs = queue.getRulesVersion() >= RulesVersion.V4
+                    ? log.findLossTimeMs().orElse(null)
+                    : null;
             loop.handleCompletion(
-                    appendEntry(EncodedCommand.encodeCommands(
-                            EpochCommands.createCommands(log.getEpoch(), queue.getLedger(), settings.leaseMs()))),
+                    appendEntry(EncodedCommand.encodeCommands(EpochCommands.createCommands(
+                            log.getEpoch(), committedUntilMs, queue.getLedger(), settings.leaseMs()))),
                     rejections -> epochProposed = false,
                     error -> epochProposed = false);
         }

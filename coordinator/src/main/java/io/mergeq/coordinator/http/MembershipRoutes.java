@@ -82,10 +82,11 @@ record MembershipRoutes(MembershipService members, PeerDirectory peers) {
             return "Every acknowledged request was synced on a survivor. Requests are lost only if a survivor's disk has also been"
                     + " erased, damaged or replaced with an older copy.";
         }
-        return "The lost coordinators could acknowledge requests without the survivors. Any request or verdict after the survivors' last log entry"
+        return "The lost coordinators could acknowledge requests without the survivors. "
                 + plan.lastEntryTimeMs()
-                        .map(timeMs -> ", from " + Instant.ofEpochMilli(timeMs) + " or later,")
-                        .orElse("")
-                + " is lost.";
+                        .map(timeMs -> "Any request or verdict after the survivors' last log entry, from "
+                                + Instant.ofEpochMilli(timeMs) + " or later, is lost.")
+                        .orElse(
+                                "Any request or verdict may be lost, and the queue may start empty; consider restoring a backup instead.");
     }
 }

@@ -55,6 +55,7 @@ public final class Lander {
     private final InstantSource clock;
     private final Duration minPushInterval;
     private final LandingCheck check;
+    private final LandingGuard guard;
     private final Supplier<String> intentIds;
     private final FailureIsolation isolation = new FailureIsolation();
 
@@ -74,13 +75,15 @@ public final class Lander {
             MainlineInspector inspector,
             InstantSource clock,
             LandingOptions options,
-            LandingCheck check) {
+            LandingCheck check,
+            String lineage) {
         this(
                 queue,
                 new GitLandingRepository(mirror, inspector, options),
                 clock,
                 options.minPushInterval(),
                 check,
+                new FenceGuard(queue, mirror, options, lineage),
                 () -> UUID.randomUUID().toString());
     }
 
@@ -90,7 +93,9 @@ public final class Lander {
             InstantSource clock,
             Duration minPushInterval,
             LandingCheck check,
+            LandingGuard guard,
             Supplier<String> intentIds) {
+        this.guard = guard;
         this.queue = queue;
         this.repository = repository;
         this.selector = new MemberSelector(queue, repository);
@@ -115,6 +120,7 @@ public final class Lander {
     }
 
     private StepResult prepareLanding(LandingState state) throws IOException {
+        guard.excludePredecessor(state.epoch(), clock);
         requestDueRecheck(state.breakage());
         isolation.retainChanges(id -> queue.readState((view, submissions) -> view.findUndecidedChange(id) != null));
         Instant now = clock.instant();
@@ -130,6 +136,9 @@ public final class Lander {
         }
         String tip = repository.fetchMainline();
         if (!recorder.isRecorded(state, tip)) {
+            if (state.commit() != null) {
+                guard.checkMove(state.commit(), tip);
+            }
             recorder.recordTip(state, tip);
         } else if (!recorder.synchronizeJobs(state, tip)) {
             return StepResult.CONTINUE;
@@ -167,7 +176,9 @@ public final class Lander {
             return handleFailure(state, tip, ids, message, diagnosis.diagnosePreparation(tip, ids, commitTimeS));
         }
         if (!members.isEmpty()) {
-            checkedIntent = new LandingIntent(intentIds.get(), tip, repository.readFence(), commitTimeS, members);
+            String fence = repository.readFence();
+            checkedIntent =
+                    new LandingIntent(guard.createIntentId(intentIds.get(), fence), tip, fence, commitTimeS, members);
             queue.executeCommand(new MainlineCommand.BeginLanding(checkedIntent));
         }
         return StepResult.CONTINUE;

@@ -32,7 +32,8 @@ record LandingState(
         List<Submission> changes,
         Set<ChangeId> rewriteConflicts,
         List<RequiredJob> jobs,
-        int rulesVersion) {
+        int rulesVersion,
+        long epoch) {
     private static final int MAX_INTENT_SIZE = 1_000;
 
     static LandingState readState(QueueView queue, Function<ChangeId, Submission> submissionsById) {
@@ -60,6 +61,7 @@ record LandingState(
                         .map(PendingChange::getId)
                         .collect(Collectors.toSet()),
                 queue.getLedger().getJobs().getRequiredJobs(),
-                queue.getRulesVersion());
+                queue.getRulesVersion(),
+                queue.getControls().epoch());
     }
 }

@@ -12,11 +12,15 @@ import java.util.TreeMap;
  * stays valid only if its event was kept.
  */
 public final class EventCursors {
-    static final EventCursors INITIAL = new EventCursors(new TreeMap<>(Map.of(0L, Long.MAX_VALUE)));
+    static final EventCursors INITIAL = new EventCursors(new TreeMap<>(Map.of(0L, Long.MAX_VALUE)), Map.of());
 
     private final NavigableMap<Long, Long> lastSequencesByOffset;
 
-    private EventCursors(NavigableMap<Long, Long> lastSequencesByOffset) {
+    /** Lowers the last valid sequence of an epoch that ended with uncommitted entries, whose sequences a lost majority also used. */
+    private final Map<Long, Long> committedSequencesByOffset;
+
+    private EventCursors(NavigableMap<Long, Long> lastSequencesByOffset, Map<Long, Long> committedSequencesByOffset) {
+        this.committedSequencesByOffset = committedSequencesByOffset;
         this.lastSequencesByOffset = lastSequencesByOffset;
     }
 
@@ -27,22 +31,29 @@ public final class EventCursors {
     /** Returns the sequence of a non-negative {@code cursor}. */
     public long toSequence(long cursor) throws CursorExpiredException {
         Map.Entry<Long, Long> epoch = Objects.requireNonNull(lastSequencesByOffset.floorEntry(cursor));
-        if (cursor - epoch.getKey() > epoch.getValue()) {
+        long lastSequence = epoch.getValue() == Long.MAX_VALUE
+                ? Long.MAX_VALUE
+                : committedSequencesByOffset.getOrDefault(epoch.getKey(), epoch.getValue());
+        if (cursor - epoch.getKey() > lastSequence) {
             throw new CursorExpiredException(
                     "cursor " + cursor
                             + " follows events that a restore discarded; the restored log continues from cursor "
-                            + toCursor(epoch.getValue()),
-                    epoch.getValue() + 1);
+                            + toCursor(lastSequence),
+                    lastSequence + 1);
         }
         return cursor - epoch.getKey();
     }
 
     /** Starts an epoch after {@code lastSequence}. No log has 1,000 events per millisecond, and cursors stay below 2^53. */
-    EventCursors withNewEpoch(long timeMs, long lastSequence) {
+    EventCursors withNewEpoch(long timeMs, long lastSequence, long committedSequence) {
+        Map<Long, Long> committedSequences = new TreeMap<>(committedSequencesByOffset);
+        if (committedSequence < lastSequence) {
+            committedSequences.put(lastSequencesByOffset.lastKey(), committedSequence);
+        }
         NavigableMap<Long, Long> epochs = new TreeMap<>(lastSequencesByOffset);
         epochs.put(epochs.lastKey(), lastSequence);
         epochs.put(Math.max(timeMs * 1_000, toCursor(lastSequence) + 1), Long.MAX_VALUE);
-        return new EventCursors(epochs);
+        return new EventCursors(epochs, committedSequences);
     }
 
     /** Discards the epochs that have no event up to {@code lastSequence}. A checkpoint can hold later ones than its snapshot. */
@@ -55,21 +66,32 @@ public final class EventCursors {
                 break;
             }
         }
-        return new EventCursors(epochs);
+        return new EventCursors(epochs, committedSequencesByOffset);
     }
 
     byte[] encodeRow() {
-        ByteBuffer row = ByteBuffer.allocate(2 * Long.BYTES * lastSequencesByOffset.size());
-        lastSequencesByOffset.forEach(
-                (offset, lastSequence) -> row.putLong(offset).putLong(lastSequence));
+        return encodeSequences(lastSequencesByOffset);
+    }
+
+    byte[] encodeCommittedRow() {
+        return encodeSequences(committedSequencesByOffset);
+    }
+
+    static EventCursors decodeRows(byte[] row, byte[] committedRow) {
+        return new EventCursors(decodeSequences(row), decodeSequences(committedRow));
+    }
+
+    private static byte[] encodeSequences(Map<Long, Long> sequencesByOffset) {
+        ByteBuffer row = ByteBuffer.allocate(2 * Long.BYTES * sequencesByOffset.size());
+        sequencesByOffset.forEach((offset, sequence) -> row.putLong(offset).putLong(sequence));
         return row.array();
     }
 
-    static EventCursors decodeRow(byte[] bytes) {
-        NavigableMap<Long, Long> epochs = new TreeMap<>();
+    private static NavigableMap<Long, Long> decodeSequences(byte[] bytes) {
+        NavigableMap<Long, Long> sequencesByOffset = new TreeMap<>();
         for (ByteBuffer row = ByteBuffer.wrap(bytes); row.hasRemaining(); ) {
-            epochs.put(row.getLong(), row.getLong());
+            sequencesByOffset.put(row.getLong(), row.getLong());
         }
-        return new EventCursors(epochs);
+        return sequencesByOffset;
     }
 }

@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.storage;
 
 import io.mergeq.core.Transition;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.queue.ChangeHistory;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable {
     private static final byte[] EVENT_CURSORS_KEY = {'r'};
+    private static final byte[] COMMITTED_SEQUENCES_KEY = {'u'};
 
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
     private final KeyValueStore store;
@@ -146,11 +149,35 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
         }
     }
 
-    void startEpoch(long timeMs) {
+    /** See {@link Command.StartEpoch}. */
+    void startEpoch(long timeMs, @Nullable Long committedUntilMs) {
         try (Access unused = acquireSharedAccess()) {
-            eventCursors = eventCursors.withNewEpoch(timeMs, getLastEventSequence());
-            store.putRows(List.of(Map.entry(EVENT_CURSORS_KEY, eventCursors.encodeRow())));
+            long committedSequence =
+                    committedUntilMs == null ? getLastEventSequence() : findLastSequence(committedUntilMs);
+            eventCursors = eventCursors.withNewEpoch(timeMs, getLastEventSequence(), committedSequence);
+            store.putRows(List.of(
+                    Map.entry(EVENT_CURSORS_KEY, eventCursors.encodeRow()),
+                    Map.entry(COMMITTED_SEQUENCES_KEY, eventCursors.encodeCommittedRow())));
         }
+    }
+
+    /** Returns the sequence before the first retained event that is later than {@code timeMs}. */
+    private long findLastSequence(long timeMs) {
+        long low = getFirstEventSequence() - 1;
+        long high = getLastEventSequence();
+        try {
+            while (low < high) {
+                long middle = (low + high) / 2;
+                if (readEvents(middle, 1).get(0).timeMs() <= timeMs) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+        } catch (CursorExpiredException e) {
+            throw new IllegalStateException("only the appending thread expires events", e);
+        }
+        return low;
     }
 
     void appendEvents(Transition transition) {
@@ -190,7 +217,10 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
             byte[] cursorsRow = store.findValue(EVENT_CURSORS_KEY);
             eventCursors = cursorsRow == null
                     ? EventCursors.INITIAL
-                    : EventCursors.decodeRow(cursorsRow).truncateEpochs(position.eventCount());
+                    : EventCursors.decodeRows(
+                                    cursorsRow,
+                                    Objects.requireNonNullElse(store.findValue(COMMITTED_SEQUENCES_KEY), new byte[0]))
+                            .truncateEpochs(position.eventCount());
             buffer.resetPosition(position);
             open = true;
         }

@@ -81,9 +81,9 @@ public final class QueueStore implements AutoCloseable {
             List<Transition> transitions = new ArrayList<>(entry.commands().size());
             for (Command command : entry.commands()) {
                 Transition transition = stateMachine.applyCommand(entry.timeMs(), command);
-                if (command instanceof Command.StartEpoch
+                if (command instanceof Command.StartEpoch start
                         && !transition.events().isEmpty()) {
-                    history.startEpoch(transition.timeMs());
+                    history.startEpoch(transition.timeMs(), start.committedUntilMs());
                 }
                 if (command instanceof Command.RevokeUserSession revocation) {
                     history.revokeUserSession(revocation.sessionId());

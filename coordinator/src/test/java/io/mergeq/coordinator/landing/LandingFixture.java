@@ -165,6 +165,7 @@ final class LandingFixture implements LandingQueue {
                 () -> Instant.ofEpochSecond(timeS.incrementAndGet()),
                 options.minPushInterval(),
                 check,
+                new FenceGuard(this, mirror, options, "own"),
                 () -> UUID.randomUUID().toString());
     }
 

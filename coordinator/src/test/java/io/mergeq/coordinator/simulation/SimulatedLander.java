@@ -3,6 +3,7 @@ package io.mergeq.coordinator.simulation;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.landing.Lander;
 import io.mergeq.coordinator.landing.LandingCheck;
+import io.mergeq.coordinator.landing.LandingGuard;
 import io.mergeq.coordinator.landing.LandingQueue;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.command.MainlineCommand;
@@ -32,6 +33,7 @@ final class SimulatedLander implements LandingQueue {
                 wallClock,
                 Duration.ZERO,
                 LandingCheck.NONE,
+                LandingGuard.NONE,
                 () -> Long.toHexString(cluster.environment.random.nextLong()));
         coroutine.start(this::runSteps);
     }

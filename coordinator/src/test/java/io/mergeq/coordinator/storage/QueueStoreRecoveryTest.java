@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.protocol.storage.CommandBatch;
 import io.mergeq.protocol.storage.StoredFormatException;
 import java.io.IOException;
@@ -77,6 +78,27 @@ class QueueStoreRecoveryTest {
             store.loadSnapshot(directory.resolve("after"));
             assertThat(SampleLog.applyEntries(store, suffix).get(0).events()).isEmpty();
             assertThat(store.getHistory().getEventCursors().toCursor(1)).isEqualTo(expectedCursor);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void cursorsOfUncommittedEntriesExpireWithTheirEpoch(StoreBackend backend) throws Exception {
+        try (QueueStore store = backend.openStore(directory)) {
+            SampleLog.applyEntries(store, ENTRIES);
+            long committedCursor = store.getHistory().getLastEventSequence();
+            SampleLog.applyEntries(
+                    store,
+                    List.of(
+                            new CommandBatch(999_000, List.of(new Control.SetBudget(77, "admin"))),
+                            new CommandBatch(1_000_000, List.of(new Command.StartEpoch(7, 1_000, 998_000L)))));
+            store.prepareSnapshot().writeTo(directory.resolve("snapshot"));
+            store.loadSnapshot(directory.resolve("snapshot"));
+
+            EventCursors cursors = store.getHistory().getEventCursors();
+            assertThat(cursors.toSequence(committedCursor)).isEqualTo(committedCursor);
+            assertThatThrownBy(() -> cursors.toSequence(committedCursor + 1))
+                    .isInstanceOf(CursorExpiredException.class);
         }
     }
 

@@ -54,8 +54,15 @@ public sealed interface Command {
      * Continues after a recovery or restore that may have lost entries: skips the build ids and control versions that those
      * entries can have used, and opens {@link SessionId#PREVIOUS_EPOCH} with a lease of {@code leaseMs}. It has no effect
      * if the queue is already in {@code epoch}. Every rules version accepts it, because the remaining log may be empty.
+     *
+     * @param committedUntilMs from rules version 4, and only after the loss of a majority: clients may have seen other events in
+     *     place of those after this time
      */
-    record StartEpoch(long epoch, long leaseMs) implements Command {
+    record StartEpoch(long epoch, long leaseMs, @Nullable Long committedUntilMs) implements Command {
+        public StartEpoch(long epoch, long leaseMs) {
+            this(epoch, leaseMs, null);
+        }
+
         @Override
         public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
             visitor.visit(this);

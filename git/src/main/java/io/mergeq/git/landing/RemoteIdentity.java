@@ -11,16 +11,20 @@ public final class RemoteIdentity {
     /** Throws unless {@code tip} shares history with {@code recordedCommit} in the mirror, or the remote has the fence. */
     public static void requireSameRepository(Mirror mirror, String fenceRef, String recordedCommit, String tip)
             throws GitException {
-        boolean sharesHistory = mirror.containsCommits(List.of(recordedCommit))
-                && mirror.getGit()
-                                .runUnchecked("", List.of("merge-base", recordedCommit, tip))
-                                .exitStatus()
-                        == 0;
-        if (!sharesHistory && RemoteRefs.readRefs(mirror, fenceRef).fence().isEmpty()) {
+        if (!sharesHistory(mirror, recordedCommit, tip)
+                && RemoteRefs.readRefs(mirror, fenceRef).fence().isEmpty()) {
             throw new GitException(
                     "repository.url names another repository: it shares no history with the recorded mainline "
                             + recordedCommit + " and has no " + fenceRef
                             + "; correct the URL, or push any commit to that ref if the history was replaced on purpose");
         }
+    }
+
+    public static boolean sharesHistory(Mirror mirror, String recordedCommit, String tip) throws GitException {
+        return mirror.containsCommits(List.of(recordedCommit))
+                && mirror.getGit()
+                                .runUnchecked("", List.of("merge-base", recordedCommit, tip))
+                                .exitStatus()
+                        == 0;
     }
 }

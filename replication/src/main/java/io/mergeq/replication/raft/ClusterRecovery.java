@@ -36,36 +36,52 @@ record ClusterRecovery(
 
     /** See {@link MembershipService#recoverCluster}. */
     RecoveryPlan recoverCluster(Set<String> lostIds, boolean confirmed) throws InterruptedException {
-        Map<String, PeerStateResponse> responses = poller.pollPeers().responses();
+        PeerPoller.Result poll = poller.pollPeers();
+        Map<String, PeerStateResponse> responses = poll.responses();
         PollingRound round = poller.createRound(responses);
         Membership membership = round.getMembership();
         Set<String> survivorIds = Sets.difference(membership.getMemberIds(), lostIds);
         Set<String> newlyLostIds = Sets.difference(lostIds, incarnations.getRemovedIds());
+        // A name that no remaining log has can belong to a coordinator that was added later.
+        Set<String> unknownIds = Sets.difference(newlyLostIds, membership.getMemberIds());
+        if (unknownIds.equals(lostIds)) {
+            requireNone(unknownIds, "are not among the coordinators " + membership.getMemberIds());
+        }
         requireNone(
-                Sets.difference(newlyLostIds, membership.getMemberIds()),
-                "are not among the coordinators " + membership.getMemberIds());
+                Sets.difference(Set.of(node.getMemberId()), membership.getMemberIds()),
+                "were added after the end of every remaining log; restore a backup, or stop them and declare them lost too");
         requireNone(
                 Sets.filter(lostIds, id -> id.equals(node.getMemberId()) || responses.containsKey(id)), "are running");
         boolean hasLeader = round.ownState().ready() || !round.getReadyIds().isEmpty();
         if (hasLeader) {
             requireNone(newlyLostIds, "can be removed without a recovery, because the cluster has a leader");
         }
-        requireNone(round.listUnansweredIds(survivorIds), "do not answer; start them, or declare them lost too");
+        // A known peer that is no member may have a log in which it is one.
+        Set<String> requiredIds = hasLeader
+                ? survivorIds
+                : Sets.difference(Sets.union(survivorIds, poll.failures().keySet()), lostIds);
+        requireNone(round.listUnansweredIds(requiredIds), "do not answer; start them, or declare them lost too");
         requireNone(
                 Maps.filterValues(responses, response -> !response.getSupportsEpochs())
                         .keySet(),
                 "must be upgraded first");
         // The membership no longer names the members that an earlier call has removed.
         Optional<Long> lossTimeMs = incarnations.findMajorityLossTimeMs(lostIds);
-        if (lossTimeMs.isEmpty() && membership.hasAnyMajority(Sets.union(lostIds, incarnations.getRemovedIds()))) {
-            lossTimeMs = Optional.of(
-                    reader.findLastEntry().map(stateMachine::decodeEntryTimeMs).orElse(0L));
+        // Without any log, the membership is only that of the configuration.
+        boolean knowsVoters = unknownIds.isEmpty()
+                && (round.ownState().logPosition().index() > 0
+                        || round.getMaxPeerPosition().index() > 0);
+        if (lossTimeMs.isEmpty()
+                && (!knowsVoters || membership.hasAnyMajority(Sets.union(lostIds, incarnations.getRemovedIds())))) {
+            lossTimeMs = Optional.of(reader.findLastCommittedEntry()
+                    .map(stateMachine::decodeEntryTimeMs)
+                    .orElse(0L));
         }
         if (confirmed) {
-            lossTimeMs.ifPresent(timeMs -> incarnations.recordMajorityLoss(newlyLostIds, timeMs));
+
             if (!hasLeader) {
                 // Any survivor's disk may be an older copy, so even the loss of a minority can lose committed entries.
-                incarnations.raiseEpoch();
+                incarnations.raiseEpoch(newlyLostIds, lossTimeMs);
             }
             List<String> unansweredIds =
                     poller.createRound(poller.declareLost(lostIds).responses()).listUnansweredIds(survivorIds);

@@ -87,6 +87,7 @@ final class IncarnationTable {
             table.replaceContent(Incarnations.newBuilder()
                     .putAllEntries(merged)
                     .putAllMajorityLossTimesMs(lossTimesMs)
+                    .setMajorityLossEpoch(Math.max(getEntries().getMajorityLossEpoch(), others.getMajorityLossEpoch()))
                     .setEpoch(Math.max(getEpoch(), others.getEpoch()))
                     .build());
         }
@@ -97,11 +98,29 @@ final class IncarnationTable {
         return getEntries().getEpoch();
     }
 
-    /** Uses the wall clock, so that the new epoch also differs from one that every remaining disk has lost. */
-    synchronized void raiseEpoch() {
-        mergeEntries(Incarnations.newBuilder()
-                .setEpoch(Math.max(getEpoch() + 1, System.currentTimeMillis()))
-                .build());
+    void raiseEpoch() {
+        raiseEpoch(Set.of(), Optional.empty());
+    }
+
+    /**
+     * Uses the wall clock, so that the new epoch also differs from one that every remaining disk has lost.
+     *
+     * @param lossTimeMs if present, the entries after it may have been lost with {@code lostIds}
+     */
+    synchronized void raiseEpoch(Set<String> lostIds, Optional<Long> lossTimeMs) {
+        Incarnations.Builder update =
+                Incarnations.newBuilder().setEpoch(Math.max(getEpoch() + 1, System.currentTimeMillis()));
+        lossTimeMs.ifPresent(timeMs -> update.setMajorityLossEpoch(update.getEpoch())
+                .putAllMajorityLossTimesMs(Maps.asMap(lostIds, memberId -> timeMs)));
+        mergeEntries(update.build());
+    }
+
+    /** See {@link io.mergeq.replication.ReplicatedLog#findLossTimeMs}. */
+    Optional<Long> findLossTimeMs() {
+        Incarnations entries = getEntries();
+        return entries.getMajorityLossTimesMsMap().values().stream()
+                .max(Long::compare)
+                .filter(timeMs -> entries.getMajorityLossEpoch() == entries.getEpoch());
     }
 
     /** Fences every past and future process of {@code memberId}. */
@@ -120,14 +139,7 @@ final class IncarnationTable {
         lostIds.add(memberId);
     }
 
-    /** Records that the entries after {@code timeMs} may have been lost with {@code memberIds}. */
-    void recordMajorityLoss(Set<String> memberIds, long timeMs) {
-        mergeEntries(Incarnations.newBuilder()
-                .putAllMajorityLossTimesMs(Maps.asMap(memberIds, memberId -> timeMs))
-                .build());
-    }
-
-    /** Returns the earliest time that {@link #recordMajorityLoss} has recorded for one of {@code memberIds}, on any member. */
+    /** Returns the earliest time that {@link #raiseEpoch(Set, Optional)} has recorded for one of {@code memberIds}, on any member. */
     Optional<Long> findMajorityLossTimeMs(Set<String> memberIds) {
         return Maps.filterKeys(getEntries().getMajorityLossTimesMsMap(), memberIds::contains).values().stream()
                 .min(Long::compare);

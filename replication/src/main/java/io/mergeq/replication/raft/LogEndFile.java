@@ -19,15 +19,17 @@ import org.slf4j.LoggerFactory;
  * A lower bound of the end of the synced log. RocksDB cannot tell a damaged, truncated or deleted write-ahead file from a torn
  * last write, and opens without the entries; a log that ends before this position has lost synced ones.
  *
- * <p>An append does not wait for this file to be synced. That happens every second, so only a power cut leaves it behind. Thread-safe.
+ * <p>An append does not wait for this file to be synced. That happens every second, so only a power cut leaves it behind.
+ * The file also holds a lower bound of the commit index, which SOFAJRaft forgets at a restart. Thread-safe.
  */
 final class LogEndFile implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(LogEndFile.class);
-    private static final int POSITION_BYTES = 2 * Long.BYTES;
+    private static final int FIELD_BYTES = 3 * Long.BYTES;
 
     private final Path file;
     private @Nullable RandomAccessFile output;
     private LogPosition position = LogPosition.EMPTY;
+    private volatile long committedIndex;
 
     LogEndFile(Path directory) {
         file = directory.resolve(RaftFiles.LOG_END_FILE);
@@ -39,17 +41,20 @@ final class LogEndFile implements Closeable {
             return LogPosition.EMPTY;
         }
         byte[] content = Files.readAllBytes(file);
-        ByteBuffer fields = ByteBuffer.wrap(Arrays.copyOf(content, POSITION_BYTES));
+        ByteBuffer fields = ByteBuffer.wrap(Arrays.copyOf(content, FIELD_BYTES));
         LogPosition stored = new LogPosition(fields.getLong(), fields.getLong());
+        committedIndex = fields.getLong();
         if (Arrays.equals(content, encodePosition(stored))) {
             return stored;
         }
+        committedIndex = 0;
         LOG.warn("Ignoring {}, which is damaged", file);
         return LogPosition.EMPTY;
     }
 
     /** Replaces the file with {@code initialPosition}, and opens it for writing. */
     synchronized void openFile(LogPosition initialPosition) throws IOException {
+        committedIndex = Math.min(committedIndex, initialPosition.index());
         RaftFiles.replaceFile(file, encodePosition(initialPosition));
         // An interrupt would close a FileChannel.
         output = new RandomAccessFile(file.toFile(), "rw");
@@ -61,6 +66,15 @@ final class LogEndFile implements Closeable {
         openOutput.seek(0);
         openOutput.write(encodePosition(syncedPosition));
         position = syncedPosition;
+    }
+
+    long getCommittedIndex() {
+        return committedIndex;
+    }
+
+    /** The next write stores {@code index}. Calls must not overlap. */
+    void recordCommit(long index) {
+        committedIndex = Math.max(committedIndex, index);
     }
 
     /** Writes and syncs the position even if it is unchanged, so that a call also tests the disk. */
@@ -80,12 +94,13 @@ final class LogEndFile implements Closeable {
         }
     }
 
-    private static byte[] encodePosition(LogPosition end) {
-        ByteBuffer content = ByteBuffer.allocate(POSITION_BYTES + Integer.BYTES)
+    private byte[] encodePosition(LogPosition end) {
+        ByteBuffer content = ByteBuffer.allocate(FIELD_BYTES + Integer.BYTES)
                 .putLong(end.term())
-                .putLong(end.index());
+                .putLong(end.index())
+                .putLong(committedIndex);
         return content.putInt(Hashing.crc32c()
-                        .hashBytes(content.array(), 0, POSITION_BYTES)
+                        .hashBytes(content.array(), 0, FIELD_BYTES)
                         .asInt())
                 .array();
     }

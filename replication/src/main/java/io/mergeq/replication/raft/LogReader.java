@@ -22,11 +22,13 @@ final class LogReader {
 
     private final RaftNode node;
     private final SnapshotScheduler scheduler;
+    private final LogEndFile logEnd;
 
     /** An open reader keeps its snapshot on disk. */
     private final List<SnapshotReader> snapshotReaders = new ArrayList<>();
 
-    LogReader(RaftNode node, SnapshotScheduler scheduler) {
+    LogReader(RaftNode node, SnapshotScheduler scheduler, LogEndFile logEnd) {
+        this.logEnd = logEnd;
         this.node = node;
         this.scheduler = scheduler;
     }
@@ -50,9 +52,11 @@ final class LogReader {
         });
     }
 
-    /** Returns the content of the last proposed entry in the log. */
-    Optional<ByteString> findLastEntry() {
-        return node.readLog(log -> LongStream.iterate(log.getLastLogIndex(), index -> index - 1)
+    /** Returns the content of the last proposed entry that is known to be committed. A deposed leader can have later ones. */
+    Optional<ByteString> findLastCommittedEntry() {
+        long committedIndex = Math.max(logEnd.getCommittedIndex(), node.getKnownCommittedIndex());
+        return node.readLog(log -> LongStream.iterate(
+                        Math.min(committedIndex, log.getLastLogIndex()), index -> index > 0, index -> index - 1)
                 .mapToObj(log::getEntry)
                 .takeWhile(Objects::nonNull)
                 .filter(entry -> entry.getType() == EnumOutter.EntryType.ENTRY_TYPE_DATA)

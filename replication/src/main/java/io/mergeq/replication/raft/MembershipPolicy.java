@@ -44,7 +44,7 @@ record MembershipPolicy(Membership current, Set<String> activeIds, Set<String> r
     Membership applyRequest(@Nullable String addedId, @Nullable String removedId) {
         Membership next = removedId == null ? current : current.withoutMember(removedId);
         if (addedId != null && (addedId.equals(removedId) || removedIds.contains(addedId))) {
-            throw new MembershipException("the id " + addedId + " of a removed coordinator cannot be used again");
+            throw new MembershipException(Membership.describeRemovedId(addedId));
         }
         if (addedId != null && !next.getMemberIds().contains(addedId)) {
             if (!addedId.matches(Membership.ID_PATTERN)) {

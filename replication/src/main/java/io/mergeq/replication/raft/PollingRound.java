@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The states of a node and of the peers that gave a usable answer, all of which were running at one moment.
@@ -81,7 +82,8 @@ record PollingRound(
      * is promoted, and between voters only if the node's own links give it no quorum.
      */
     Optional<String> findRelayId(String peerId) {
-        Membership membership = ownState.membership();
+        // The node's own log may end before its demotion.
+        Membership membership = getMembership();
         PollingRound directRound = withoutRelayedPeers();
         boolean areVoters = membership.isFullVoter(nodeId) && membership.isFullVoter(peerId);
         if (canCall(nodeId, peerId) || (areVoters && membership.hasQuorum(directRound.getAnsweringIds()))) {
@@ -92,19 +94,34 @@ record PollingRound(
                 .findFirst();
     }
 
-    /** Returns a ready peer that has a link to every voter that answers, if this node lacks one of those links. */
+    /**
+     * Returns a ready peer that has a link to every voter that answers, if this node lacks one of those links. If no quorum can
+     * call this node, links to a quorum suffice.
+     */
     Optional<String> findBetterConnectedPeerId() {
+        Predicate<String> isSuccessor = hasLinkedQuorum(nodeId) ? this::hasEveryLink : this::hasLinkedQuorum;
         return hasEveryLink(nodeId)
                 ? Optional.empty()
                 : getReadyIds().stream()
-                        .filter(this::hasEveryLink)
+                        .filter(isSuccessor)
                         .max(Comparator.comparing(
                                 id -> Objects.requireNonNull(peerStates.get(id)).logPosition()));
     }
 
     private boolean hasEveryLink(String memberId) {
-        return Sets.intersection(getAnsweringIds(), ownState.membership().voterIds()).stream()
-                .allMatch(id -> id.equals(memberId) || (canCall(memberId, id) && canCall(id, memberId)));
+        return getLinkedIds(memberId)
+                .containsAll(Sets.intersection(
+                        getAnsweringIds(), ownState.membership().voterIds()));
+    }
+
+    private boolean hasLinkedQuorum(String memberId) {
+        return ownState.membership().hasQuorum(getLinkedIds(memberId));
+    }
+
+    /** Returns {@code memberId}, and the answering members with which it has a link in both directions. */
+    private Set<String> getLinkedIds(String memberId) {
+        return Sets.filter(
+                getAnsweringIds(), id -> id.equals(memberId) || (canCall(memberId, id) && canCall(id, memberId)));
     }
 
     private boolean canCall(String sourceId, String targetId) {

@@ -23,6 +23,7 @@ final class RaftLog<C> implements ManagedLog<C> {
 
     private final RaftNode node;
     private final ReadBarrier readBarrier;
+    private final ReadProbe readProbe;
     private final IncarnationTable incarnations;
     private final MembershipService members;
     private final PeriodicTasks tasks;
@@ -32,6 +33,7 @@ final class RaftLog<C> implements ManagedLog<C> {
     RaftLog(
             RaftNode node,
             ReadBarrier readBarrier,
+            ReadProbe readProbe,
             IncarnationTable incarnations,
             MembershipService members,
             PeriodicTasks tasks,
@@ -39,6 +41,7 @@ final class RaftLog<C> implements ManagedLog<C> {
         this.logEnd = logEnd;
         this.node = node;
         this.readBarrier = readBarrier;
+        this.readProbe = readProbe;
         this.incarnations = incarnations;
         this.members = members;
         this.tasks = tasks;
@@ -106,8 +109,14 @@ final class RaftLog<C> implements ManagedLog<C> {
     }
 
     @Override
+    public Optional<Long> findLossTimeMs() {
+        return incarnations.findLossTimeMs();
+    }
+
+    @Override
     public ReplicationStatus getStatus() {
-        return node.getStatus();
+        ReplicationStatus status = node.getStatus();
+        return readProbe.isFailing() ? status.withoutReadiness() : status;
     }
 
     @Override

@@ -71,9 +71,10 @@ public final class RaftLogFactory {
 
         SnapshotScheduler scheduler = new SnapshotScheduler(node, options, adapter::getEntriesSinceSnapshot);
         ReadBarrier readBarrier = new ReadBarrier(node, gate);
+        ReadProbe readProbe = new ReadProbe(node, readBarrier);
         PeerStateClient stateClient = new PeerStateClient(transport);
         PeerPoller poller = new PeerPoller(node, transport, stateClient, incarnations, addresses);
-        LogReader reader = new LogReader(node, scheduler);
+        LogReader reader = new LogReader(node, scheduler, logEnd);
         LogCopier copier = new LogCopier(node, transport);
         LeadershipTransfer transfer = new LeadershipTransfer(node, poller, peers, electionTimeout);
         MembershipManager members = new MembershipManager(
@@ -83,6 +84,7 @@ public final class RaftLogFactory {
         RaftLog<C> log = new RaftLog<>(
                 node,
                 readBarrier,
+                readProbe,
                 incarnations,
                 new RaftMembershipService(node, transport, addresses, members, clusterRecovery),
                 tasks,
@@ -122,9 +124,11 @@ public final class RaftLogFactory {
                         }));
         tasks.scheduleTask("disk tick", DiskMonitor.TICK_INTERVAL, disk::recordTick);
         tasks.scheduleTask("disk test", DiskMonitor.TEST_INTERVAL, () -> {
+            logEnd.recordCommit(node.getKnownCommittedIndex());
             disk.testDisk(adapter::reportFatalError);
             incarnations.findWriteFailure().or(addresses::findWriteFailure).ifPresent(adapter::reportFatalError);
         });
+        tasks.scheduleTask("read probe", ReadProbe.INTERVAL, readProbe);
         tasks.scheduleTask("peer routes", MEMBERSHIP_POLL_INTERVAL, addresses::updateTransport);
         tasks.scheduleTask("leadership transfer", CHECK_INTERVAL, transfer);
         ReplicatorWatchdog watchdog = new ReplicatorWatchdog(node, scheduler);

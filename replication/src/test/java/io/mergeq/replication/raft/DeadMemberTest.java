@@ -199,6 +199,46 @@ class DeadMemberTest extends ClusterFixture {
                 .isEqualTo(plan);
     }
 
+    @Test
+    void recoveryWithoutAnyLogReportsTheLoss() throws IOException {
+        startCluster(1);
+        cluster.commitValues(10);
+        cluster.stopAllNodes();
+
+        RecoveryPlan plan =
+                recoverCluster(cluster.startNode(cluster.defineNode()).members(), Set.of("node-0"), false);
+
+        assertThat(plan.majorityLost()).isTrue();
+    }
+
+    @Test
+    void recoveryNeedsAKnownPeerThatNoRemainingLogNames() throws IOException {
+        startCluster(3);
+        cluster.stopAllNodes();
+        String addedId = cluster.defineNode();
+        MembershipService members = cluster.startNode("node-0").members();
+
+        assertThatThrownBy(() -> members.recoverCluster(Set.of("node-1", "node-2"), true))
+                .hasMessageContaining(addedId + "] do not answer");
+        assertThat(members.recoverCluster(Set.of("node-1", "node-2", addedId), false)
+                        .majorityLost())
+                .isTrue();
+    }
+
+    @Test
+    void recoveryReportsNoTimeOfAnUncommittedEntry() throws IOException {
+        TestNode survivor = startCluster(3);
+        survivor.proposeValue("committed").join();
+        cluster.setIsolated(survivor.id(), true);
+        assertThat(TestCluster.awaitSuccess(survivor.proposeValue("uncommitted")))
+                .isFalse();
+
+        RecoveryPlan plan = recoverCluster(survivor.members(), Set.copyOf(cluster.listOtherIds(survivor.id())), false);
+
+        assertThat(plan.lastEntryTimeMs())
+                .contains(survivor.state().decodeEntryTimeMs(ByteString.copyFromUtf8("committed")));
+    }
+
     /** Repeats the call while the survivors connect and the leader steps down. */
     private static RecoveryPlan recoverCluster(MembershipService members, Set<String> lostIds, boolean confirmed) {
         return await().atMost(Duration.ofSeconds(60))

@@ -1,12 +1,14 @@
 package io.mergeq.replication.raft;
 
 import static io.mergeq.replication.raft.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.mergeq.replication.Membership;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One link of three nodes fails, and then one of its ends dies. The other two must continue. */
 class LinkFaultTest extends ClusterFixture {
+
     private static final Duration DEMOTION_TIMEOUT = Duration.ofSeconds(1);
 
     private String leaderId;
@@ -64,6 +67,34 @@ class LinkFaultTest extends ClusterFixture {
         waitUntil(() -> follower.log().getStatus().awaitedPeerIds().isEmpty());
         waitUntil(() -> cluster.getNode(relayId).log().getMembership().isFullVoter(followerId));
         assertServesWithout(leaderId);
+    }
+
+    @Test
+    void leaderThatNoPeerCanCallGivesWay() {
+        List<String> followerIds = cluster.listOtherIds(leaderId);
+
+        followerIds.forEach(followerId -> cluster.setCallsPaused(followerId, leaderId, true));
+
+        TestNode successor = TestCluster.waitForLeaderAmong(
+                followerIds.stream().map(cluster::getNode).toList());
+        assertThat(TestCluster.awaitSuccess(successor.proposeValue("after the transfer")))
+                .isTrue();
+    }
+
+    @Test
+    void followerThatServesNoReadIsNotReady() {
+        TestNode follower = cluster.getNode(cluster.listOtherIds(leaderId).get(0));
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        follower.state().applyHook = release::join;
+
+        try {
+            cluster.waitForLeader().proposeValue("never applied").join();
+            TestCluster.waitUntil(() -> !follower.log().getStatus().ready());
+        } finally {
+            release.complete(null);
+        }
+
+        cluster.waitUntilReady();
     }
 
     @Test

@@ -42,6 +42,19 @@ class MembershipChangeTest extends ClusterFixture {
     }
 
     @Test
+    void lastCoordinatorForgetsARemovedPeerThatHasStopped() throws IOException {
+        TestNode node = startCluster(1);
+        String learnerId = cluster.defineNode();
+        changeMembers(node, learnerId, null);
+        cluster.stopNode(node.id());
+        TestNode restarted = cluster.startNode(node.id());
+
+        changeMembers(restarted, null, learnerId);
+
+        waitUntil(() -> restarted.transport().getPeerIds().isEmpty());
+    }
+
+    @Test
     void replacementOfADeadNodeRestoresFaultTolerance() throws IOException {
         String deadId = startCluster(3).id();
         cluster.commitValues(100);

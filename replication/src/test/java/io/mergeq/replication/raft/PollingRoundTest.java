@@ -66,6 +66,17 @@ class PollingRoundTest {
                 .isEmpty();
     }
 
+    @Test
+    void relaysForADemotionThatItsOwnLogLacks() {
+        Membership voters = Membership.ofVoters(List.of("self", "a", "b"));
+        PollingRound round = createRoundWithoutLinkToB(voters.withLearner("self"));
+        PeerState oldState = new PeerState(1, LogPosition.EMPTY, false, false, voters);
+
+        assertThat(new PollingRound("self", oldState, round.peerStates(), Set.of(), round.reachableIdsByMember())
+                        .findRelayId("b"))
+                .contains("a");
+    }
+
     private static PollingRound createRoundWithoutLinkToB(Membership membership) {
         PollingRound round = createRound(membership, "self", "a", "b");
         return new PollingRound(

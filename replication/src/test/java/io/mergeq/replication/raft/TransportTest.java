@@ -6,14 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.grpc.ManagedChannel;
 import io.grpc.Status.Code;
 import io.grpc.StatusRuntimeException;
+import io.mergeq.config.CertificateAuthority;
 import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.ServerTls;
 import io.mergeq.protocol.raft.PeerStateRequest;
 import io.mergeq.protocol.raft.RaftTransportGrpc;
 import io.mergeq.protocol.transport.ChannelFactory;
 import io.mergeq.protocol.transport.RpcAddress;
+import io.mergeq.replication.NodeTransport;
 import io.mergeq.replication.TransportOptions;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class TransportTest extends ClusterFixture {
@@ -40,6 +48,32 @@ class TransportTest extends ClusterFixture {
             TransportOptions options = leader.transport().getOptions();
             ChannelFactory plaintext = new ChannelFactory(options.clusterId(), options.peerToken(), null);
             assertThat(requestPeerState(plaintext, leader, leader.id())).isEqualTo(Code.UNAVAILABLE);
+        }
+    }
+
+    @Test
+    void connectsOnceTheTrustedCertificateIsReadable() throws IOException {
+        ServerTls tls = new CertificateAuthority().writeServerTls(directory, "127.0.0.1");
+        Path trustFile = tls.trust().trustedCertificate();
+        String authority = Files.readString(trustFile);
+        RpcAddress address = TestCluster.createAddress(0);
+        try (NodeTransport transport = new NodeTransport(new TransportOptions(
+                "cluster",
+                "a",
+                address,
+                Map.of("a", address),
+                null,
+                "token",
+                "token"::equals,
+                "worker"::equals,
+                new TransportOptions.TlsFiles(trustFile, tls.certificate(), tls.privateKey())))) {
+            for (String content : List.of("unreadable", authority)) {
+                assertThat(transport.getPeerIds()).isEmpty();
+                Files.setLastModifiedTime(Files.writeString(trustFile, content), FileTime.fromMillis(1_000));
+                transport.updatePeers(Map.of("b", address), Set.of());
+            }
+
+            assertThat(transport.getPeerIds()).containsExactly("b");
         }
     }
 

@@ -1,0 +1,20 @@
+package io.mergeq.coordinator.landing;
+
+import io.mergeq.git.GitException;
+import java.time.InstantSource;
+
+/** Keeps a lander off a remote that another cluster owns. Calls block, and throw while the lander must not continue. */
+public interface LandingGuard {
+    LandingGuard NONE = new LandingGuard() {};
+
+    /** Excludes the predecessor of a recovered or restored cluster. It has no effect in {@code epoch} 0. */
+    default void excludePredecessor(long epoch, InstantSource clock) throws GitException {}
+
+    /** Checks the remote before the queue follows its mainline from {@code oldCommit} to {@code tip}. */
+    default void checkMove(String oldCommit, String tip) throws GitException {}
+
+    /** Checks {@code expectedFence}, and returns the id of an intent that replaces it. */
+    default String createIntentId(String uniqueId, String expectedFence) throws GitException {
+        return uniqueId;
+    }
+}

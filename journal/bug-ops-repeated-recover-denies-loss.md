@@ -1,0 +1,3 @@
+# A repeated recovery denied the loss
+
+Found by a model, as tester. See [bug-ops-recover-beside-live-leader.md](bug-ops-recover-beside-live-leader.md).
