@@ -1,26 +1,67 @@
 #!/usr/bin/env python3
 """Prints a Maven reactor as a mergeq target graph, or builds the affected modules. A target's name is its module's directory."""
 
+from __future__ import annotations
+
 import functools
 import os
 import re
-from dataclasses import dataclass
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
 from xml.etree import ElementTree
 
-from recipe import Target, list_file_locations, list_own_paths, report_failed_target, run_recipe, run_tool
+from recipe import (
+    Target,
+    find_owner,
+    find_reachable,
+    is_in_submodule,
+    list_file_locations,
+    list_own_paths,
+    report_failed_target,
+    run_recipe,
+    run_tool,
+)
 
 FAILED_PROJECT = re.compile(r"\[ERROR\] Failed to execute goal .*?on project ([^\s:]+):")
 QUALIFIED_CLASS = re.compile(r"(?<![\w./])(?!javax?\.)((?:[a-z]\w*\.)+[A-Z]\w*)")
 MISSING_CLASS = re.compile(r"symbol: +class (\w+)")
 TEST_FRAME = re.compile(r"(?<![\w./])([A-Z]\w*)[.$][\w$]+:(\d+)")
 PROPERTY = re.compile(r"\$\{[^}]*\}")
+OWN_DIRECTORY = re.compile(r"\$\{(project\.)?basedir\}")
+ROOT_DIRECTORY = re.compile(r"\$\{(maven\.multiModuleProjectDirectory|session\.\w+Directory|project\.rootDirectory)\}")
+COORDINATES = re.compile(r"[\w.${}-]+:([\w.${}-]+)(:[\w.${}-]*)*")
+HTML_ENTITY = re.compile(rb"&(?!(amp|lt|gt|quot|apos);)\w+;")
+ANY_ID = "${any}"
 
 
-@dataclass(frozen=True)
+@dataclass
 class Module:
-    artifact_id: str
-    referenced_ids: set[str]
+    """The POMs of one directory."""
+
+    pom_files: list[Path] = field(default_factory=list)
+    artifact_ids: set[str] = field(default_factory=set)
+    referenced_ids: set[str] = field(default_factory=set)
+    referenced_paths: set[Path] = field(default_factory=set)
+    has_remote_parent: bool = False
+
+
+@functools.cache
+def read_pom(path: Path) -> ElementTree.Element:
+    # Maven accepts the entities of HTML.
+    return ElementTree.fromstring(HTML_ENTITY.sub(b"_", path.read_bytes()).lstrip())
+
+
+def get_text(element: ElementTree.Element, path: str = ".") -> str:
+    return element.findtext(path, "").strip()
+
+
+def resolve_pom(pom_file: Path, text: str) -> Path:
+    path = Path(os.path.normpath(pom_file.parent / OWN_DIRECTORY.sub(".", text).replace("\\", "/")))
+    return path if path.is_file() else path / "pom.xml"
 
 
 def list_referenced_ids(project: ElementTree.Element) -> set[str]:
@@ -28,46 +69,124 @@ def list_referenced_ids(project: ElementTree.Element) -> set[str]:
     managed_ids = {
         dependency.find("{*}artifactId")
         for dependency in project.iterfind(".//{*}dependencyManagement/{*}dependencies/{*}dependency")
-        if dependency.findtext("{*}scope", "").strip() != "import"
+        if get_text(dependency, "{*}scope") != "import"
     }
     ignored_ids = managed_ids | set(project.iterfind(".//{*}exclusion/{*}artifactId"))
-    return {(element.text or "").strip() for element in project.iterfind("*//{*}artifactId") if element not in ignored_ids}
+    settings = (COORDINATES.fullmatch(get_text(element)) for element in project.iterfind(".//{*}configuration//*"))
+    return {get_text(element) for element in project.iterfind("*//{*}artifactId") if element not in ignored_ids} | {
+        coordinates[1] for coordinates in settings if coordinates
+    }
+
+
+def list_referenced_paths(project: ElementTree.Element, directory: Path) -> Iterator[Path]:
+    """Returns the paths outside `directory` that settings name, such as shared sources or resources."""
+    for element in project.iter():
+        if not element.tag.endswith(("module", "subproject", "relativePath")):
+            text = OWN_DIRECTORY.sub(".", get_text(element))
+            if root := ROOT_DIRECTORY.match(text):
+                yield Path("." + text[root.end() :])
+            elif text.startswith(("../", "./../")):
+                yield directory / text
+
+
+def can_be_equal(first_id: str, second_id: str) -> bool:
+    """A property matches any text, because a missing dependency could break the mainline."""
+    first, second = sorted((PROPERTY.split(first_id), PROPERTY.split(second_id)), key=len)
+    if len(first) == 1:
+        return bool(re.fullmatch(".*".join(map(re.escape, second)), first[0]))
+    prefixes, suffixes = sorted((first[0], second[0]), key=len), sorted((first[-1], second[-1]), key=len)
+    return prefixes[1].startswith(prefixes[0]) and suffixes[1].endswith(suffixes[0])
+
+
+@functools.cache
+def list_pom_files() -> list[Path]:
+    """Returns the modules of all profiles that exist. A name with a property can denote any POM."""
+
+    def list_modules(name: str) -> Iterator[str]:
+        project = read_pom(Path(name))
+        for scope in [project, *project.iterfind("{*}profiles/{*}profile")]:
+            for element in [*scope.iterfind("{*}modules/{*}module"), *scope.iterfind("{*}subprojects/{*}subproject")]:
+                path = resolve_pom(Path(name), get_text(element))
+                if PROPERTY.search(str(path)):
+                    yield from (str(other) for other in Path().rglob("pom.xml") if not {"src", "target"} & set(other.parts))
+                elif path.is_file():
+                    yield str(path)
+                elif is_in_submodule(path):
+                    sys.exit(f"module {path.parent} is in a git submodule, whose dependencies a target command cannot read")
+
+    return sorted(map(Path, find_reachable(["pom.xml"], list_modules)))
+
+
+def find_parent(pom_file: Path) -> Path | None:
+    """Returns the parent's file, if the repository has it."""
+    parent = read_pom(pom_file).find("{*}parent")
+    if parent is None:
+        return None
+    candidates = [resolve_pom(pom_file, parent.findtext("{*}relativePath", "..").strip()), *list_pom_files()]
+    parent_id = get_text(parent, "{*}artifactId") or ANY_ID
+    files = (path for path in candidates if path != pom_file and path.is_file())
+    return next((path for path in files if can_be_equal(parent_id, get_text(read_pom(path), "{*}artifactId"))), None)
 
 
 @functools.cache
 def read_modules() -> dict[str, Module]:
-    """Returns the modules of all profiles by directory. It runs no plugin and needs no network."""
+    """Returns the modules by directory. It runs no plugin and needs no network."""
     modules: dict[str, Module] = {}
-    pom_files = [Path("pom.xml")]
-    while pom_files:
-        pom_file = pom_files.pop()
-        if str(pom_file.parent) not in modules:
-            project = ElementTree.parse(pom_file).getroot()
-            modules[str(pom_file.parent)] = Module(project.findtext("{*}artifactId", "").strip(), list_referenced_ids(project))
-            for scope in [project, *project.iterfind("{*}profiles/{*}profile")]:
-                for element in [*scope.iterfind("{*}modules/{*}module"), *scope.iterfind("{*}subprojects/{*}subproject")]:
-                    path = Path(os.path.normpath(pom_file.parent / (element.text or "").strip()))
-                    pom_files.append(path if path.is_file() else path / "pom.xml")
+    for pom_file in list_pom_files():
+        module = modules.setdefault(str(pom_file.parent), Module())
+        module.pom_files.append(pom_file)
+        module.artifact_ids.add(get_text(read_pom(pom_file), "{*}artifactId"))
+        for path in map(Path, find_reachable([str(pom_file)], lambda name: map(str, filter(None, [find_parent(Path(name))])))):
+            project = read_pom(path)
+            module.referenced_paths.update(list_referenced_paths(project, pom_file.parent))
+            module.has_remote_parent |= project.find("{*}parent") is not None and find_parent(path) is None
+            # A parent that is a module is a dependency, and has its own.
+            if path == pom_file or path not in list_pom_files():
+                module.referenced_ids |= list_referenced_ids(project)
+                module.referenced_paths.add(path)
     return modules
 
 
 @functools.cache
 def find_modules(artifact_id: str) -> set[str]:
-    """A property in `artifact_id` matches any text, because a missing dependency could break the mainline."""
-    pattern = re.compile(".*".join(map(re.escape, PROPERTY.split(artifact_id))))
-    return {name for name, module in read_modules().items() if pattern.fullmatch(module.artifact_id)}
+    return {name for name, module in read_modules().items() if any(can_be_equal(artifact_id, own) for own in module.artifact_ids)}
 
 
-def read_targets() -> list[Target]:
+def list_dependencies(name: str) -> set[str]:
+    module = read_modules()[name]
     directories = set(map(Path, read_modules()))
-    return [
-        Target(
-            name,
-            list_own_paths(Path(name), directories),
-            sorted({other for artifact_id in module.referenced_ids for other in find_modules(artifact_id)} - {name}),
-        )
-        for name, module in sorted(read_modules().items())
-    ]
+    owners = {find_owner(path, directories) for path in module.referenced_paths} - {"."}
+    return owners.union(*map(find_modules, module.referenced_ids)) - {name}
+
+
+def get_maven_command() -> list[str]:
+    return ["./mvnw" if os.access("mvnw", os.X_OK) else "mvn", "--batch-mode"]
+
+
+def add_inherited_ids(arguments: list[str]) -> None:
+    """Asks Maven what modules inherit from parents in a Maven repository. Without an answer, they depend on every module."""
+    ids_by_module: dict[str, set[str]] = {}
+    with tempfile.TemporaryDirectory() as directory:
+        output = Path(directory, "effective-pom.xml")
+        try:
+            command = [*get_maven_command(), "--quiet", *arguments, "help:effective-pom", f"-Doutput={output}"]
+            subprocess.run(command, stdout=sys.stderr, check=True)
+            root = read_pom(output)
+            for project in root.findall("{*}project") or [root]:
+                for name in find_modules(get_text(project, "{*}artifactId")):
+                    ids_by_module.setdefault(name, set()).update(list_referenced_ids(project))
+        except (OSError, subprocess.CalledProcessError) as error:
+            print(f"Modules with a parent outside the repository depend on all others, because Maven failed: {error}", file=sys.stderr)
+    for name, module in read_modules().items():
+        if module.has_remote_parent:
+            module.referenced_ids |= ids_by_module.get(name, {ANY_ID})
+
+
+def read_targets(arguments: list[str]) -> list[Target]:
+    if any(module.has_remote_parent for module in read_modules().values()):
+        add_inherited_ids(arguments)
+    directories = set(map(Path, read_modules()))
+    return [Target(name, list_own_paths(Path(name), directories), sorted(list_dependencies(name))) for name in sorted(read_modules())]
 
 
 def list_error_locations(line: str) -> list[str]:
@@ -77,10 +196,13 @@ def list_error_locations(line: str) -> list[str]:
     return list_file_locations(line) + test_frames + [name.replace(".", "/") + ".java" for name in classes]
 
 
-def build_targets(names: list[str], arguments: list[str]) -> int:
-    maven = "./mvnw" if os.access("mvnw", os.X_OK) else "mvn"
-    selection = ["--projects", ",".join(names), "--also-make"] if len(names) < len(read_modules()) else []
-    command = [maven, "--batch-mode", *selection, *arguments, "verify"]
+def build_targets(names: list[str] | None, arguments: list[str]) -> int:
+    selection = []
+    # --also-make ignores the modules that a plugin's settings name.
+    if names is not None and len(required := find_reachable(names, list_dependencies)) < len(read_modules()):
+        pom_files = sorted(str(path) for name in required for path in read_modules()[name].pom_files)
+        selection = ["--projects", ",".join(f"./{path}" for path in pom_files), "--also-make"]
+    command = [*get_maven_command(), *selection, *arguments, "verify"]
     has_inactive_module = False
 
     def scan_line(line: str) -> list[str]:
@@ -93,8 +215,8 @@ def build_targets(names: list[str], arguments: list[str]) -> int:
 
     status = run_tool(command, ".", scan_line)
     # Maven refuses the name of a module that belongs to an inactive profile. The whole reactor is built instead.
-    return build_targets(list(read_modules()), arguments) if has_inactive_module and selection else status
+    return build_targets(None, arguments) if has_inactive_module and selection else status
 
 
 if __name__ == "__main__":
-    run_recipe(read_targets, build_targets)
+    run_recipe(read_targets, read_modules, build_targets)

@@ -1,51 +1,133 @@
 #!/usr/bin/env python3
 """Prints npm workspaces as a mergeq target graph, or builds and tests the affected ones. A target's name is its directory."""
 
+from __future__ import annotations
+
 import functools
 import json
 import os
 import re
 import subprocess
 from pathlib import Path
+from typing import Any
 
-from recipe import Target, list_file_locations, list_own_paths, report_failed_target, run_recipe, run_tool
+from recipe import (
+    Target,
+    find_owner,
+    find_reachable,
+    is_in_submodule,
+    list_file_locations,
+    list_own_paths,
+    report_failed_target,
+    run_recipe,
+    run_tool,
+    sort_by_dependencies,
+)
 
+ROOT = "."
 COLOR_CODE = re.compile(r"\x1b\[[\d;]*m")
-DEPENDENCY_FIELDS = ("dependencies", "devDependencies", "peerDependencies", "optionalDependencies")
+# A cycle is built without its edge of least weight.
+WEIGHTS_BY_FIELD = {"dependencies": 4, "optionalDependencies": 3, "peerDependencies": 2, "devDependencies": 1}
+NPM_INIT_TEST_SCRIPT = 'echo "Error: no test specified" && exit 1'
 
 
 @functools.cache
-def read_targets() -> list[Target]:
+def read_lockfile() -> dict[str, dict[str, Any]]:
+    """Returns the packages that npm resolved, by location."""
+    files = [path for path in map(Path, ("npm-shrinkwrap.json", "package-lock.json")) if path.exists()]
+    packages = json.loads(files[0].read_bytes()).get("packages", {}) if files else {}
+    return {location or ROOT: package for location, package in packages.items()}
+
+
+@functools.cache
+def read_manifest(location: str) -> dict[str, Any]:
+    """Only the lockfile describes an installed package or a submodule."""
+    path = Path(location, "package.json")
+    is_local = "node_modules" not in path.parts and path.is_file()
+    return json.loads(path.read_bytes()) if is_local else read_lockfile().get(location, {})
+
+
+@functools.cache
+def list_workspaces() -> set[Path]:
+    if not read_manifest(ROOT).get("workspaces"):
+        return set()
     # npm expands the patterns of `workspaces` itself.
     output = subprocess.check_output(["npm", "exec", "--offline", "--workspaces", "--call", "pwd"], encoding="utf-8")
-    directories = {Path(os.path.relpath(line)) for line in output.splitlines()}
-    manifests = {str(path): json.loads((path / "package.json").read_bytes()) for path in sorted(directories)}
-    names_by_package = {manifest.get("name", Path(name).name): name for name, manifest in manifests.items()}
-    targets = []
-    for name, manifest in manifests.items():
-        dependencies = {
-            names_by_package.get(package) or os.path.normpath(Path(name, version.removeprefix("file:")))
-            for field in DEPENDENCY_FIELDS
-            for package, version in manifest.get(field, {}).items()
-        }
-        targets.append(Target(name, list_own_paths(Path(name), directories), sorted(dependencies & manifests.keys() - {name})))
-    return targets
+    locked_paths = {Path(location) for location in read_lockfile() if "node_modules" not in Path(location).parts}
+    absent_paths = {path for path in locked_paths if is_in_submodule(path) and not (path / "package.json").exists()}
+    return {Path(os.path.relpath(line)) for line in output.splitlines()} | absent_paths
 
 
-def list_build_order(names: list[str]) -> list[str]:
-    """Returns `names` and their transitive dependencies, dependencies first. Workspaces may form cycles."""
-    dependencies = {target.name: target.dependencies for target in read_targets()}
-    order: list[str] = []
+@functools.cache
+def index_workspaces() -> dict[str, str]:
+    return {read_manifest(str(path)).get("name", path.name): str(path) for path in list_workspaces()}
 
-    def visit_target(name: str) -> None:
-        if name in dependencies:
-            for dependency in dependencies.pop(name):
-                visit_target(dependency)
-            order.append(name)
 
+def list_scripts(name: str) -> set[str]:
+    """Returns which of `build` and `test` do work of their own. The root's may only repeat those of the workspaces."""
+    scripts = read_manifest(name).get("scripts", {})
+    delegation = r"npm (run(-script)? )?{}( --if-present)? (--workspaces|--?ws)( --if-present)?"
+    return {
+        script
+        for script in {"build", "test"} & scripts.keys()
+        if name != ROOT
+        or scripts.keys() & {f"pre{script}", f"post{script}"}
+        or not (scripts[script] == NPM_INIT_TEST_SCRIPT or re.fullmatch(delegation.format(script), scripts[script]))
+    }
+
+
+def resolve_package(location: str, package: str, version: str) -> set[str]:
+    """Returns the locations that a dependency of `location` may denote."""
+    locations = {index_workspaces()[package]} if package in index_workspaces() else set()
+    if version.startswith(("file:", "link:", "./", "../")):
+        locations.add(os.path.normpath(Path(location, version.split(":", 1)[-1])))
+    for directory in (Path(location), *Path(location).parents):
+        if entry := read_lockfile().get(installed := str(directory / "node_modules" / package)):
+            resolved = entry.get("resolved", "")
+            is_local = entry.get("link") or resolved.startswith("file:")
+            return locations | {installed} | ({os.path.normpath(resolved.removeprefix("file:"))} if is_local else set())
+    return locations
+
+
+@functools.cache
+def list_requirements(location: str) -> dict[str, int]:
+    """Returns the weight of each location that `location` depends on directly."""
+    return {
+        requirement: weight
+        for field, weight in reversed(WEIGHTS_BY_FIELD.items())
+        for package, version in read_manifest(location).get(field, {}).items()
+        for requirement in resolve_package(location, package, version)
+    }
+
+
+@functools.cache
+def find_workspaces(location: str) -> set[str]:
+    """Returns the workspaces whose files `location` is, or uses through packages that are no workspaces."""
+    reached = find_reachable([location], lambda other: [] if Path(other) in list_workspaces() else list_requirements(other))
+    return {find_owner(Path(other), list_workspaces()) for other in reached if "node_modules" not in Path(other).parts} - {ROOT}
+
+
+@functools.cache
+def read_dependencies() -> dict[str, dict[str, int]]:
+    """Returns the weight of each dependency of each target."""
+    names = sorted(map(str, list_workspaces()))
+    # npm installs the root's dependencies where every workspace finds them.
+    shared = {name: 0 for location in list_requirements(ROOT) for name in find_workspaces(location)}
+    graph = {}
     for name in names:
-        visit_target(name)
-    return order
+        weights = dict(shared)
+        for location, weight in list_requirements(name).items():
+            weights.update({other: max(weight, weights.get(other, 0)) for other in find_workspaces(location)})
+        graph[name] = {other: weight for other, weight in weights.items() if other != name}
+    # The root's scripts can use any workspace without declaring it.
+    return {**graph, ROOT: dict.fromkeys(names, 0)} if list_scripts(ROOT) or not names else graph
+
+
+def read_targets(_arguments: list[str]) -> list[Target]:
+    return [
+        Target(name, list_own_paths(Path(name), list_workspaces()), sorted(dependencies))
+        for name, dependencies in read_dependencies().items()
+    ]
 
 
 def list_error_locations(workspace: str, line: str) -> list[str]:
@@ -54,17 +136,25 @@ def list_error_locations(workspace: str, line: str) -> list[str]:
     return [os.path.normpath(Path(workspace, location)) for location in locations if "node_modules" not in location]
 
 
-def build_targets(names: list[str], arguments: list[str]) -> int:
+def build_targets(names: list[str] | None, arguments: list[str]) -> int:
     if status := subprocess.call(["npm", "ci", "--no-audit", "--no-fund", *arguments]):
         return status
-    for script, workspaces in (("build", list_build_order(names)), ("test", names)):
-        for name in workspaces:
-            scan_line = functools.partial(list_error_locations, name)
-            if status := run_tool(["npm", "run", script, "--if-present", *arguments], name, scan_line):
-                report_failed_target(name)
-                return status
+    graph = read_dependencies()
+    tested = set(graph if names is None else names)
+    for name in sorted(tested):
+        if not list_scripts(name):
+            print(f"Target {name} has no build or test script, so only its dependents test it.", flush=True)
+    # One order of all targets makes a result independent of the selection.
+    order = sort_by_dependencies(graph)
+    for script, selected in (("build", find_reachable(tested, graph.__getitem__)), ("test", tested)):
+        for name in order:
+            if name in selected and script in list_scripts(name):
+                scan_line = functools.partial(list_error_locations, name)
+                if status := run_tool(["npm", "run", script, *arguments], name, scan_line):
+                    report_failed_target(name)
+                    return status
     return 0
 
 
 if __name__ == "__main__":
-    run_recipe(read_targets, build_targets)
+    run_recipe(read_targets, read_dependencies, build_targets)

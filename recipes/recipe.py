@@ -1,6 +1,10 @@
 """The parts of a recipe that do not depend on the build tool."""
 
+from __future__ import annotations
+
+import functools
 import glob
+import graphlib
 import json
 import os
 import re
@@ -34,6 +38,49 @@ def list_own_paths(directory: Path, project_directories: set[Path]) -> list[str]
         return [str(directory)]
     entries = sorted(set(directory.iterdir()) - project_directories)
     return [path for entry in entries for path in list_own_paths(entry, project_directories)]
+
+
+def find_owner(path: Path, project_directories: set[Path]) -> str:
+    """Returns the innermost of `project_directories` that contains `path`, or "." for the root."""
+    path = Path(os.path.normpath(path))
+    return str(next((directory for directory in (path, *path.parents) if directory in project_directories), "."))
+
+
+@functools.cache
+def list_submodules() -> list[Path]:
+    """Returns the directories of the git submodules. They are empty for a target command."""
+    if not Path(".gitmodules").exists():
+        return []
+    command = ["git", "config", "--file", ".gitmodules", "--null", "--get-regexp", r"^submodule\..*\.path$"]
+    entries = subprocess.run(command, stdout=subprocess.PIPE, encoding="utf-8", check=False).stdout.split("\0")
+    return [Path(entry.split("\n", 1)[1]) for entry in entries if "\n" in entry]
+
+
+def is_in_submodule(path: Path) -> bool:
+    return any(path.is_relative_to(submodule) for submodule in list_submodules())
+
+
+def find_reachable(names: Iterable[str], list_successors: Callable[[str], Iterable[str]]) -> set[str]:
+    """Returns `names` and everything that `list_successors` leads to from them."""
+    reached = set(names)
+    worklist = list(reached)
+    while worklist:
+        successors = set(list_successors(worklist.pop())) - reached
+        reached |= successors
+        worklist += successors
+    return reached
+
+
+def sort_by_dependencies(weights: dict[str, dict[str, int]]) -> list[str]:
+    """Returns the keys, dependencies first. A cycle loses its edge of least weight, where `weights[name][dependency]` is an edge."""
+    graph = {name: dict(sorted(weights[name].items())) for name in sorted(weights)}
+    while True:
+        try:
+            return list(graphlib.TopologicalSorter(graph).static_order())
+        except graphlib.CycleError as error:
+            cycle = error.args[1]
+            _, name, dependency = min((graph[name][dependency], name, dependency) for dependency, name in zip(cycle, cycle[1:]))
+            del graph[name][dependency]
 
 
 def list_ignored_paths() -> list[str]:
@@ -95,19 +142,22 @@ def run_tool(command: list[str], directory: str, scan_line: Callable[[str], Iter
     return process.returncode
 
 
-def run_recipe(read_targets: Callable[[], list[Target]], build_targets: Callable[[list[str], list[str]], int]) -> None:
-    """Runs the subcommand `targets` or `build`. `build_targets` receives target names and the remaining arguments."""
-    if sys.argv[1:] == ["targets"]:
-        print_graph(list(map(asdict, read_targets())))
+def run_recipe(
+    read_targets: Callable[[list[str]], list[Target]],
+    list_names: Callable[[], Iterable[str]],
+    build_targets: Callable[[list[str] | None, list[str]], int],
+) -> None:
+    """Runs the subcommand `targets` or `build` with the remaining arguments. `build_targets` receives None for all targets."""
+    if sys.argv[1:2] == ["targets"]:
+        print_graph(list(map(asdict, read_targets(sys.argv[2:]))))
     elif sys.argv[1:2] == ["build"]:
         requested = set(Path(os.environ["MERGEQ_TARGETS_FILE"]).read_text(encoding="utf-8").splitlines())
         requested = {name for name in requested if not name.startswith("ignored:")}
         if not requested:
             print("Only ignored paths have changed, so there is nothing to build.")
             return
-        names = [target.name for target in read_targets()]
-        # An unknown name is '*' or a removed target, whose removal can break any other.
-        selected = [name for name in names if name in requested] if requested.issubset(names) else names
-        sys.exit(build_targets(selected, sys.argv[2:]))
+        # '*' may stand for a graph that cannot be read. An unknown name is a removed target, whose removal can break any other.
+        is_subset = "*" not in requested and requested.issubset(list_names())
+        sys.exit(build_targets(sorted(requested) if is_subset else None, sys.argv[2:]))
     else:
-        sys.exit(f"usage: {sys.argv[0]} targets | build [ARGUMENT...]")
+        sys.exit(f"usage: {sys.argv[0]} targets|build [ARGUMENT...]")

@@ -9,8 +9,20 @@ bazel query "$@" '//... except attr(tags, "(^\[|, )manual(, |\]$)", //...)' >"$d
 if grep -qFx '*' "$MERGEQ_TARGETS_FILE"; then
     cp "$directory/rules" "$directory/selected"
 else
-    # The list can name targets that this tree lacks. Status 1 means that none remains.
-    grep -Fxf "$MERGEQ_TARGETS_FILE" "$directory/rules" >"$directory/selected" || exit $(($? != 1))
+    python3 - "$(dirname "$0")/.." "$directory/rules" >"$directory/selected" <<'END'
+import os, sys
+
+sys.path.insert(0, sys.argv[1])
+from recipe import list_submodules
+
+requested, rules = (set(open(path, "rb").read().splitlines()) for path in (os.environ["MERGEQ_TARGETS_FILE"], sys.argv[2]))
+for name in sorted(requested - rules):
+    sys.stderr.buffer.write(b"Skipping " + name + b", which is manual or no rule of this tree.\n")
+# The target command does not see the packages of a submodule, so any change can affect them.
+prefixes = tuple(b"//" + os.fsencode(path) + separator for path in list_submodules() for separator in (b":", b"/"))
+sys.stdout.buffer.writelines(rule + b"\n" for rule in sorted(rules) if rule in requested or rule.startswith(prefixes))
+END
+    [ -s "$directory/selected" ] || exit 0
 fi
 # In a check of the mainline, a cached pass would hide a test that its environment has broken.
 [ -n "${MERGEQ_CHANGE_ID-unset}" ] || set -- "$@" --nocache_test_results

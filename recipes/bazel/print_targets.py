@@ -5,16 +5,73 @@ The arguments are passed to `bazel query`.
 """
 
 import posixpath
+import re
 import subprocess
 import sys
+import tempfile
+from collections.abc import Iterable
 from pathlib import Path
 from xml.etree import ElementTree
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from recipe import print_graph  # noqa: E402
+from recipe import find_reachable, print_graph
 
 # Toolchain resolution adds dependencies on these rules, which `bazel query` does not report.
 GLOBAL_RULE_CLASSES = {"toolchain", "platform"}
+REPOSITORY_FILES = ("WORKSPACE", "WORKSPACE.bazel", "WORKSPACE.bzlmod", "MODULE.bazel")
+MAIN_LABEL = re.compile(r"(?<![\w/:])@{0,2}//([\w./+-]*)(?::([\w./+-]+))?")
+RC_IMPORT = re.compile(r"^\s*(?:try-)?import\s+(?:%workspace%/)?(\S+)", re.MULTILINE)
+# An input that Bazel cannot load may depend on any rule, so this target does.
+UNKNOWN_INPUT = "unknown-input"
+PARTIAL_RESULT_STATUS = 3
+
+
+def decode_name(name: str) -> str:
+    """Bazel 7 prints each byte of UTF-8 as one character."""
+    try:
+        return name.encode("latin-1").decode()
+    except UnicodeError:
+        return name
+
+
+def run_query(expression: str, *options: str) -> dict[str, ElementTree.Element]:
+    """Returns the rules, package groups and files by label."""
+    with tempfile.NamedTemporaryFile("w", encoding="utf-8") as file:
+        print(expression, file=file, flush=True)
+        command = ["bazel", "query", "--output=xml", "--order_output=no", *sys.argv[1:], *options, f"--query_file={file.name}"]
+        result = subprocess.run(command, stdout=subprocess.PIPE, check=False)
+    if result.returncode and not (result.returncode == PARTIAL_RESULT_STATUS and "--keep_going" in options):
+        sys.exit(result.returncode)
+    return {decode_name(element.attrib["name"]): element for element in ElementTree.fromstring(result.stdout)}
+
+
+def list_attributes(element: ElementTree.Element, path: str, attribute: str) -> set[str]:
+    return {decode_name(child.attrib[attribute]) for child in element.iterfind(path) if attribute in child.attrib}
+
+
+def list_explicit_inputs(element: ElementTree.Element) -> set[str]:
+    """Returns the inputs that a BUILD file names. A toolchain's implementation is no `rule-input`."""
+    inputs = list_attributes(element, "rule-input", "name") & list_attributes(element, ".//label", "value")
+    return inputs | list_attributes(element, "label[@name='toolchain']", "value")
+
+
+def read_text(path: str) -> str:
+    return Path(path).read_text(encoding="utf-8", errors="replace") if Path(path).is_file() else ""
+
+
+def find_labels(texts: Iterable[str]) -> set[str]:
+    matches = (match for text in texts for match in MAIN_LABEL.findall(text))
+    return {f"//{package}:{name or posixpath.basename(package)}" for package, name in matches}
+
+
+def list_configured_labels(nodes: dict[str, ElementTree.Element]) -> set[str]:
+    """Returns the labels in options such as a `label_flag` or `--run_under`, and those that the aspects in options can use."""
+    rc_files = find_reachable([".bazelrc"], lambda path: RC_IMPORT.findall(read_text(path)))
+    labels = find_labels([*map(read_text, rc_files), *sys.argv[1:]])
+    for aspect in [label for label in labels if label.endswith(".bzl")]:
+        labels |= find_labels([read_text(convert_label_to_path(aspect))])
+        labels |= {label for label in nodes if label.startswith(aspect.split(":")[0] + ":")}
+    return labels
 
 
 def convert_label_to_path(label: str) -> str:
@@ -27,35 +84,62 @@ def is_global_file(path: str) -> bool:
     return "/" not in path or path.endswith((".bzl", ".bazelrc", ".patch"))
 
 
-def convert_query_result(query: ElementTree.Element) -> list[dict[str, object]]:
-    source_labels = {source.attrib["name"] for source in query.iterfind("source-file")}
-    rules = {rule.attrib["name"]: rule for rule in query if rule.tag in ("rule", "package-group")}
-    producers = {name: name for name in rules}
-    producers.update({file.attrib["name"]: file.attrib["generating-rule"] for file in query.iterfind("generated-file")})
-    global_rules = {name for name, rule in rules.items() if rule.get("class") in GLOBAL_RULE_CLASSES}
+def list_repository_inputs(external_nodes: dict[str, ElementTree.Element]) -> set[str]:
+    """Returns the files of this tree that repository rules name, or that another repository holds as its own."""
+    locations = (decode_name(node.attrib["location"]).rsplit(":", 2)[0] for node in external_nodes.values())
+    paths = (Path(location).resolve() for location in locations)
+    own_paths = {str(path.relative_to(Path.cwd())) for path in paths if path.is_relative_to(Path.cwd())}
+    return own_paths | set(map(convert_label_to_path, find_labels(map(read_text, REPOSITORY_FILES))))
 
+
+def list_successors(label: str, nodes: dict[str, ElementTree.Element]) -> set[str]:
+    """Returns the nodes whose edit can affect `label` directly."""
+    node = nodes[label]
+    package = label.split(":", 1)[0]
+    labels = {f"{package}:BUILD", f"{package}:BUILD.bazel"} | list_attributes(node, ".", "generating-rule")
+    # The BUILD file lists the package's default visibility.
+    for path, attribute in (("rule-input", "name"), ("package-group", "name"), (".//label", "value")):
+        labels |= list_attributes(node, path, attribute)
+    if unknown_inputs := list_explicit_inputs(node) - nodes.keys():
+        print(f"Every change affects {label}, because Bazel cannot load {min(unknown_inputs)}.", file=sys.stderr)
+    return labels & nodes.keys() | ({UNKNOWN_INPUT} if unknown_inputs else set())
+
+
+def read_targets() -> list[dict[str, object]]:
+    nodes = run_query("//...:*")
+    rules = {label for label, node in nodes.items() if node.tag in ("rule", "package-group")}
+    external_inputs = {label for name in rules for label in list_explicit_inputs(nodes[name]) if label.startswith("@")}
+    expression = "deps(set(" + " ".join(f'"{label}"' for label in sorted(external_inputs)) + "))"
+    dependencies = run_query(expression, "--keep_going", "--noimplicit_deps") if external_inputs else {}
+    external_nodes = {label: node for label, node in dependencies.items() if label.startswith("@")}
+    global_paths = list_repository_inputs(external_nodes)
+    configured_labels = list_configured_labels(nodes) & nodes.keys()
+    global_paths |= {convert_label_to_path(label) for label in configured_labels if nodes[label].tag == "source-file"}
+    global_labels = configured_labels | {name for name in rules if nodes[name].get("class") in GLOBAL_RULE_CLASSES}
+
+    nodes.update(external_nodes)
+    successors = {label: list_successors(label, nodes) for label in nodes}
+    names = rules | {UNKNOWN_INPUT}
+
+    def find_inputs(labels: set[str]) -> set[str]:
+        """Files and the rules of other repositories are no targets, so their inputs belong to the rules that use them."""
+        return find_reachable(labels, lambda label: () if label in names else successors[label])
+
+    global_rules = find_inputs(global_labels) & names
     targets: list[dict[str, object]] = []
-    for name, rule in rules.items():
-        inputs = {element.attrib["name"] for element in rule.iterfind("rule-input")}
-        sources = inputs & source_labels
-        packages = {label.split(":", 1)[0] for label in sources | {name}}
-        build_files = {f"{package}:{file}" for package in packages for file in ("BUILD", "BUILD.bazel")}
-        paths = map(convert_label_to_path, sources | (build_files & source_labels))
+    for name in sorted(rules):
+        inputs = find_inputs(successors[name])
+        sources = (label for label in inputs - names if label.startswith("//") and nodes[label].tag == "source-file")
+        paths = set(map(convert_label_to_path, sources)) - global_paths
         targets.append({
             "name": name,
             "paths": sorted(path for path in paths if not is_global_file(path) and "*" not in path),
-            "dependencies": sorted({producers[label] for label in inputs if label in producers} | global_rules),
+            "dependencies": sorted(inputs & names | global_rules),
         })
+    if any(UNKNOWN_INPUT in labels for labels in successors.values()):
+        targets.append({"name": UNKNOWN_INPUT, "paths": [], "dependencies": sorted(rules)})
     return targets
 
 
-def main() -> None:
-    command = ["bazel", "query", "--output=xml", "--order_output=no", *sys.argv[1:], "//...:*"]
-    result = subprocess.run(command, stdout=subprocess.PIPE, check=False)
-    if result.returncode != 0:
-        sys.exit(result.returncode)
-    print_graph(convert_query_result(ElementTree.fromstring(result.stdout)))
-
-
 if __name__ == "__main__":
-    main()
+    print_graph(read_targets())

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 class BazelRecipeIT {
     private static final Path RECIPE_DIRECTORY =
             Path.of("../recipes/bazel").toAbsolutePath().normalize();
+    private static final String BAZELRC = "common --noenable_bzlmod --experimental_repository_disable_download\n";
 
     @TempDir
     Path directory;
@@ -73,6 +74,36 @@ class BazelRecipeIT {
         assertThat(analyzeBranch(remote, "macro").reason()).contains("has the path 'lib/macros.bzl'");
         remote.createBranch("invalid", Map.of("lib/BUILD", "unknown_rule()\n"));
         assertThat(analyzeBranch(remote, "invalid").reason()).contains("exited with status", "unknown_rule");
+    }
+
+    @Test
+    void findsEdgesThatAreNoRuleInputs() throws IOException {
+        TestRemote remote = createWorkspace();
+        remote.pushToMainline(Map.ofEntries(
+                Map.entry("WORKSPACE", "local_repository(name = 'vendor', path = 'vendor')\n"),
+                Map.entry(".bazelrc", BAZELRC + "build --//flags:flag=//configured\n"),
+                Map.entry("vendor/WORKSPACE", ""),
+                Map.entry("vendor/BUILD", formatRule("lib", "'@//lib'")),
+                Map.entry("indirect/BUILD", "filegroup(name = 'men\u00fc', srcs = ['@vendor//:lib'])\n"),
+                Map.entry("configured/BUILD", formatRule("configured", "")),
+                Map.entry("compiler/BUILD", formatRule("compiler", "")),
+                Map.entry("access/BUILD", "package_group(name = 'users', includes = ['//teams:all_teams'])\n"),
+                Map.entry("teams/BUILD", "package_group(name = 'all_teams')\n"),
+                Map.entry("private/BUILD", "package(default_visibility = ['//access:users'])\nfilegroup(name = 'a')\n"),
+                Map.entry("flags/BUILD", """
+                        toolchain_type(name = 'type')
+                        toolchain(name = 'toolchain', toolchain = '//compiler', toolchain_type = ':type')
+                        """)));
+
+        Map<String, String> expectedTargets = Map.of(
+                "lib/a.txt", "//indirect:men\u00fc",
+                "configured/new.txt", "//app:app",
+                "compiler/new.txt", "//app:app",
+                "teams/BUILD", "//private:a");
+        for (Map.Entry<String, String> entry : expectedTargets.entrySet()) {
+            remote.createBranch(entry.getKey(), Map.of(entry.getKey(), "package_group(name = 'all_teams') # edited\n"));
+            assertThat(analyzeBranch(remote, entry.getKey()).targets()).contains(entry.getValue());
+        }
     }
 
     @Test
@@ -125,7 +156,7 @@ class BazelRecipeIT {
                 "WORKSPACE",
                 "",
                 ".bazelrc",
-                "common --noenable_bzlmod --experimental_repository_disable_download\n",
+                BAZELRC,
                 "lib/BUILD",
                 formatRule("lib", ""),
                 "lib/a.txt",

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,8 +103,113 @@ class RecipesIT {
                 .containsExactly("packages/broken/src/a.ts:7", directory.toRealPath() + "/packages/broken/test.js:2");
     }
 
+    @Test
+    void npmBuildOfAffectedTargetsFindsEveryBrokenFile() throws Exception {
+        assumeTrue(runShell("command -v npm") == 0, "npm is not on PATH");
+        writePackage(".", "'name':'root','workspaces':['packages/*'],'devDependencies':{'lint':'*'}");
+        writePackage("packages/lint", "'name':'lint'");
+        writePackage("packages/api", "'name':'api'");
+        writePackage("packages/api/client", "'name':'client'");
+        writePackage("packages/money", "'name':'money'");
+        writePackage("vendor/bridge", "'name':'bridge','dependencies':{'money':'*'}");
+        writePackage(
+                "packages/app",
+                "'name':'app','scripts':{'test':'node index.js'},"
+                        + "'dependencies':{'client':'file:../api/client','bridge':'file:../../vendor/bridge'}");
+        Map<String, String> files = Map.of(
+                "packages/lint/index.js", "",
+                "packages/api/client/index.js", "",
+                "packages/money/index.js", "",
+                "vendor/bridge/index.js", "require('money');",
+                "packages/app/index.js", "require('lint'); require('client'); require('bridge');");
+        writeFiles(files);
+        assertThat(runShell("npm install --package-lock-only")).isZero();
+
+        assertBreakagesAreFound("npm", files);
+    }
+
+    @Test
+    void npmRootPackageIsBuiltUnlessItOnlyRunsTheWorkspaces() throws Exception {
+        assumeTrue(runShell("command -v npm") == 0, "npm is not on PATH");
+        writePackage(".", "'name':'root','workspaces':['packages/*'],'scripts':{'test':'node main.js'}");
+        writePackage("packages/money", "'name':'money'");
+        Map<String, String> files = Map.of("main.js", "require('money');", "packages/money/index.js", "");
+        writeFiles(files);
+        assertThat(runShell("npm install --package-lock-only")).isZero();
+        assertBreakagesAreFound("npm", files);
+
+        writePackage(".", "'name':'root','workspaces':['packages/*'],'scripts':{'test':'npm test --workspaces'}");
+        assertThat(readTargets("npm")).extracting(Target::name).containsExactly("packages/money");
+    }
+
+    @Test
+    void npmBuildsACycleWithoutItsDevelopmentEdgeAndFindsAWorkspaceInASubmodule() throws Exception {
+        assumeTrue(runShell("command -v npm") == 0, "npm is not on PATH");
+        writePackage(".", "'name':'root','workspaces':['packages/*']");
+        writePackage("packages/core", "'name':'core','devDependencies':{'kit':'*'},'scripts':{'build':'touch built'}");
+        writePackage("packages/kit", "'name':'kit','dependencies':{'core':'*'},'scripts':{'build':'rm ../core/built'}");
+        assertThat(runShell("npm install --package-lock-only")).isZero();
+        assertBuildStatus("npm", "packages/core", 0);
+        assertBuildStatus("npm", "packages/kit", 0);
+
+        Files.delete(directory.resolve("packages/kit/package.json"));
+        writeFile(".gitmodules", "[submodule \"kit\"]\npath = packages/kit\n");
+        assertThat(listAffectedTargets("npm", "packages/core/index.js")).contains("packages/kit");
+    }
+
+    @Test
+    void mavenGraphHasInheritedAndIndirectDependencies() throws Exception {
+        String parent = "<parent><groupId>example</groupId><artifactId>%s</artifactId><version>1</version>"
+                + "<relativePath>../%1$s</relativePath></parent>";
+        writePom(
+                ".",
+                "root",
+                "<name>&eacute;</name><modules><module>money</module><module>child</module><module>literal</module>"
+                        + "<module>remote</module><module>shared</module><module>other</module></modules>"
+                        + "<profiles><profile><modules><module>absent</module></modules></profile></profiles>");
+        writePom("money", "money_${scala}", "");
+        writePom("base", "base", formatDependency("money_${scala}"));
+        writePom("child", "child", parent.formatted("base"));
+        writePom("literal", "literal", formatDependency("money_2"));
+        writePom("remote", "remote", parent.formatted("published"));
+        writePom("shared", "shared", "<build><sourceDirectory>${basedir}/../money/src</sourceDirectory></build>");
+        writePom("other", "other", "");
+        writeFile("mvnw", "#!/bin/sh\necho \"$@\"; exit 1\n");
+        assertThat(directory.resolve("mvnw").toFile().setExecutable(true)).isTrue();
+
+        assertThat(listAffectedTargets("maven", "money/src/Money.java"))
+                .containsExactlyInAnyOrder("money", "child", "literal", "remote", "shared");
+        assertBuildStatus("maven", "shared", 1);
+        assertThat(outputDirectory.resolve("output")).content().contains("./money/pom.xml,./shared/pom.xml");
+
+        writePom(".", "root", "<modules><module>${variant}</module></modules>");
+        assertThat(listAffectedTargets("maven", "money/src/Money.java")).contains("literal");
+    }
+
+    /** Breaks each of {@code files} in turn, which fails the full build. */
+    private void assertBreakagesAreFound(String recipe, Map<String, String> files) throws Exception {
+        assertBuildStatus(recipe, "*", 0);
+        for (Map.Entry<String, String> file : files.entrySet()) {
+            writeFile(file.getKey(), "not valid");
+            assertBuildStatus(recipe, String.join("\n", listAffectedTargets(recipe, file.getKey())), 1);
+            writeFile(file.getKey(), file.getValue());
+        }
+    }
+
+    private Set<String> listAffectedTargets(String recipe, String path) throws Exception {
+        GraphUnion graph = new GraphUnion(List.of(new TargetGraph(readTargets(recipe))));
+        Set<String> owners = graph.findOwners(List.of(path));
+        return owners.isEmpty() ? Set.of("*") : graph.findTransitiveDependents(owners);
+    }
+
+    private void writeFiles(Map<String, String> files) throws IOException {
+        for (Map.Entry<String, String> file : files.entrySet()) {
+            writeFile(file.getKey(), file.getValue());
+        }
+    }
+
     private List<Target> readTargets(String recipe) throws Exception {
-        assertThat(runShell("'" + CHECKOUT + "/recipes/" + recipe + ".py' targets"))
+        assertThat(runShell("'" + CHECKOUT + "/recipes/" + recipe + ".py' targets 2>/dev/null"))
                 .isZero();
         ObjectMapper mapper = new ObjectMapper();
         return List.of(mapper.treeToValue(
