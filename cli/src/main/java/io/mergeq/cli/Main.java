@@ -1,5 +1,8 @@
 package io.mergeq.cli;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -14,6 +17,9 @@ import picocli.CommandLine.Option;
         synopsisSubcommandLabel = "COMMAND",
         footer = "%nExit status: 0 success, 1 negative result, 2 usage or input error, 3 unavailable.")
 public final class Main {
+    private static final int FILE_TYPE_MASK = 0xF000;
+    private static final int PIPE_FILE_TYPE = 0x1000;
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -49,6 +55,7 @@ public final class Main {
         ErrorHandler errorHandler = new ErrorHandler();
         return root.setExpandAtFiles(false)
                 .setExecutionStrategy(Main::executeCommand)
+                .setPosixClusteredShortOptionsAllowed(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
                 .setUsageHelpLongOptionsMaxWidth(30)
@@ -66,6 +73,21 @@ public final class Main {
                     commands.get(commands.size() - 1),
                     "an argument is not valid in the locale's encoding; use UTF-8 text and a UTF-8 locale");
         }
-        return new CommandLine.RunLast().execute(parsed);
+        int exitStatus = new CommandLine.RunLast().execute(parsed);
+        CommandLine root = parsed.commandSpec().commandLine();
+        if (exitStatus == ExitStatus.SUCCESS && root.getOut().checkError() && !isOutputAPipe()) {
+            root.getErr().println("mergeq: the command ran, but its standard output could not be written");
+            return ExitStatus.USAGE_ERROR;
+        }
+        return exitStatus;
+    }
+
+    /** A write to a pipe fails only after its reader has exited, as {@code head} does, which is no error. */
+    private static boolean isOutputAPipe() {
+        try {
+            return ((int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE_MASK) == PIPE_FILE_TYPE;
+        } catch (IOException | UnsupportedOperationException e) {
+            return false;
+        }
     }
 }

@@ -17,6 +17,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class LauncherIT {
     @Test
+    void failsIfItsOutputCannotBeWritten() {
+        CommandResult result = CommandProcess.startProgram(
+                        Map.of(), "sh", "-c", "\"$0\" completion >/dev/full", System.getProperty("mergeq.launcher"))
+                .waitForResult();
+        assertThat(result.exitStatus()).isEqualTo(ExitStatus.USAGE_ERROR);
+        assertThat(result.standardError()).contains("could not be written");
+    }
+
+    @Test
     void probesForShenandoahAgainOnlyAfterTheJvmChanges(@TempDir Path javaHome) throws IOException {
         Path java = Files.createDirectory(javaHome.resolve("bin")).resolve("java");
         String recorder = "#!/bin/sh\necho \"$*\" >>\"$JAVA_HOME/calls\"\n";

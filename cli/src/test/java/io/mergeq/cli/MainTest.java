@@ -42,6 +42,11 @@ class MainTest {
     }
 
     @Test
+    void refusesAnIdThatStartsLikeTheHelpOption() {
+        assertThat(runCommand("cancel", "-hotfix").exitStatus()).isEqualTo(ExitStatus.USAGE_ERROR);
+    }
+
+    @Test
     void loadsOnlyNamedCommand() {
         assertThat(Main.createCommandLine("worker", "--help").getSubcommands()).containsOnlyKeys("worker");
     }

@@ -32,10 +32,10 @@ export function createQueueControls(queue) {
     input: { placeholder: "New budget", type: "number", min: 0 },
     applyAction: (budget) => postControl("queue/budget", queue, { budget: Number(budget) }),
   };
-  return createGroup(
-    "toolbar",
-    [...(queue.landing_pause ? [resume] : [pause, pauseExceptUrgent]), setBudget].map(createActionButton),
-  );
+  const pauseActions = !queue.landing_pause
+    ? [pause, pauseExceptUrgent]
+    : [resume, queue.landing_pause.allow_urgent ? pause : pauseExceptUrgent];
+  return createGroup("toolbar", [...pauseActions, setBudget].map(createActionButton));
 }
 
 export function createDrainButton({ name, drained }, queue) {

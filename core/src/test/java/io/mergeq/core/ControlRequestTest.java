@@ -8,6 +8,8 @@ import io.mergeq.core.command.Rejection;
 import io.mergeq.core.queue.ControlState;
 import io.mergeq.core.queue.InMemoryChangeHistory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ControlRequestTest {
     private static final Control PAUSE = new Control.PauseLanding("incident", "ada");
@@ -15,15 +17,18 @@ class ControlRequestTest {
 
     private QueueStateMachine queue = new QueueStateMachine(new InMemoryChangeHistory());
 
-    @Test
-    void repeatedRequestSucceedsWithoutUndoingALaterOne() {
+    @ParameterizedTest
+    @CsvSource({"3,", "4, STALE_CONTROL"})
+    void repeatedRequestDoesNotUndoALaterOne(int rulesVersion, Rejection.Reason expectedReason) {
+        queue = new QueueStateMachine(new InMemoryChangeHistory(), rulesVersion);
         applyControl(PAUSE, 0);
         applyControl(RESUME, 1);
         queue = QueueStateMachine.restoreSnapshot(queue.createSnapshot(), new InMemoryChangeHistory());
 
         Transition retry = applyControl(PAUSE, 0);
 
-        assertThat(retry.rejection()).isNull();
+        assertThat(retry.rejection() == null ? null : retry.rejection().reason())
+                .isEqualTo(expectedReason);
         assertThat(retry.events()).isEmpty();
         assertThat(queue.getView().getLandingPause()).isNull();
     }

@@ -11,6 +11,7 @@ import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.ChangeFilter;
 import io.mergeq.api.ChangePage;
 import io.mergeq.api.ClusterStatus;
+import io.mergeq.api.CoordinatorList;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.EventPage;
 import io.mergeq.api.NodeStatus;
@@ -181,6 +182,10 @@ public final class QueueClient {
 
     public ClusterStatus getClusterStatus() {
         return transport.sendRequest(ApiRequest.createGet("/v1/cluster"), ClusterStatus.class);
+    }
+
+    public CoordinatorList listCoordinators() {
+        return transport.sendRequest(ApiRequest.createGet("/v1/coordinators"), CoordinatorList.class);
     }
 
     /** Returns the status of the coordinator at {@code url}, ready or not, in one attempt. */

@@ -1,5 +1,7 @@
 package io.mergeq.cli.client;
 
+import io.mergeq.config.ClientConfig;
+import java.util.function.Supplier;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
@@ -21,38 +23,35 @@ final class ChangeFollower {
     /** A fraction of the estimated latency. */
     private static final double ESTIMATE_TOLERANCE = 0.15;
 
-    private final QueueClient client;
+    private final Supplier<ClientConfig> configLoader;
     private final Consumer<String> progress;
     private String previousReport = "";
     private @Nullable String previousWarning;
     private long reportedLatencyMs;
 
-    ChangeFollower(QueueClient client, Consumer<String> progress) {
-        this.client = client;
+    ChangeFollower(Supplier<ClientConfig> configLoader, Consumer<String> progress) {
+        this.configLoader = configLoader;
         this.progress = progress;
     }
 
     ChangeDetail awaitVerdict(String id) {
-        Duration wait = MIN_POLL_WAIT;
+        ReconnectingClient client = new ReconnectingClient(configLoader, error -> reportError(id + " " + error));
+        long ageMs = 0;
         while (true) {
-            try {
-                ChangeExplanation explanation = client.explainChange(id, wait);
-                if (explanation.change().state().isFinal()) {
-                    return explanation.change();
-                }
-                reportExplanation(explanation);
-                long ageMs = explanation.timeMs() - explanation.change().acceptedAtMs();
-                wait = ageMs < FREQUENT_POLLING_MS ? MIN_POLL_WAIT : MAX_POLL_WAIT;
-            } catch (ApiException e) {
-                if (!e.getCode().isRetryable() || Thread.currentThread().isInterrupted()) {
-                    throw e;
-                }
-                String report = id + " retrying: " + e.getMessage();
-                if (!report.equals(previousReport)) {
-                    progress.accept(TerminalText.sanitizeText(report));
-                    previousReport = report;
-                }
+            Duration wait = ageMs < FREQUENT_POLLING_MS ? MIN_POLL_WAIT : MAX_POLL_WAIT;
+            ChangeExplanation explanation = client.sendRequest(queue -> queue.explainChange(id, wait));
+            if (explanation.change().state().isFinal()) {
+                return explanation.change();
             }
+            reportExplanation(explanation);
+            ageMs = explanation.timeMs() - explanation.change().acceptedAtMs();
+        }
+    }
+
+    private void reportError(String report) {
+        if (!report.equals(previousReport)) {
+            progress.accept(TerminalText.sanitizeText(report));
+            previousReport = report;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.mergeq.cli.client;
 
+import java.util.function.Function;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
@@ -50,9 +51,12 @@ public final class EventsCommand implements Callable<Integer> {
         long lastCursor = client.getQueueSummary().eventCursor();
         long cursor = firstCursor == null ? findDefaultCursor(client, lastCursor) : firstCursor;
         OptionChecks.checkRange("--cursor", (double) cursor, 0, (double) lastCursor);
-        // An error on standard output means that the reader of a pipe has exited.
+        ReconnectingClient follower = new ReconnectingClient(
+                clientOptions::loadConfig, error -> output.getErrorWriter().println(TerminalText.sanitizeText(error)));
         while ((follow || cursor < lastCursor) && !output.getWriter().checkError()) {
-            EventPage page = readPage(client, cursor);
+            EventPage page = follow
+                    ? follower.sendRequest(createPageRequest(cursor))
+                    : createPageRequest(cursor).apply(client);
             // Cursors get a new offset in a restore.
             cursor = page.nextCursor() - page.events().size();
             for (LogEntry entry : page.events()) {
@@ -62,16 +66,8 @@ public final class EventsCommand implements Callable<Integer> {
         return ExitStatus.SUCCESS;
     }
 
-    private EventPage readPage(QueueClient client, long cursor) {
-        try {
-            return client.getEvents(cursor, PAGE_SIZE, POLL_WAIT);
-        } catch (ApiException e) {
-            if (!follow || !e.getCode().isRetryable() || Thread.currentThread().isInterrupted()) {
-                throw e;
-            }
-            output.getErrorWriter().println(TerminalText.sanitizeText("retrying: " + e.getMessage()));
-            return new EventPage(List.of(), cursor);
-        }
+    private static Function<QueueClient, EventPage> createPageRequest(long cursor) {
+        return client -> client.getEvents(cursor, PAGE_SIZE, POLL_WAIT);
     }
 
     private String formatEvent(long cursor, ObjectNode event) {

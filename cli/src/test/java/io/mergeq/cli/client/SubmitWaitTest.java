@@ -2,6 +2,7 @@ package io.mergeq.cli.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Timeout;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.mergeq.cli.testing.CommandResult;
@@ -31,6 +32,9 @@ class SubmitWaitTest {
     @TempDir
     Path directory;
 
+    /** If it is set, the first server closes every connection after its last explanation. */
+    private String coordinatorList;
+
     @Test
     void repeatsEstimateOnlyWhenItMovesBeyondTheTolerance() throws IOException {
         assertThat(listProgressLines(
@@ -54,6 +58,20 @@ class SubmitWaitTest {
                 .endsWith("a warning: build b2 failed", "a warning withdrawn");
     }
 
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void followsTheChangeToACoordinatorThatTheClusterNamed() throws IOException {
+        HttpServer added = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        added.createContext("/v1/changes/a/explanation", exchange -> sendBody(exchange, LANDED));
+        added.start();
+        try {
+            coordinatorList = "{'coordinators':[{'url':'http://localhost:" + added.getAddress().getPort() + "'}]}";
+            assertThat(listProgressLines(formatPending("'summary':''"))).last().asString().startsWith("a retrying");
+        } finally {
+            added.stop(0);
+        }
+    }
+
     private static String formatEstimate(int latencyMinutes, boolean isTruncated) {
         return formatPending("'estimate':{'land_at_ms':" + latencyMinutes * 60_000
                 + ",'earliest_at_ms':120000,'latest_at_ms':1200000,'truncated':" + isTruncated + "}");
@@ -72,7 +90,16 @@ class SubmitWaitTest {
         server.createContext("/v1/changes", exchange -> sendBody(exchange, "{'id':'a'}"));
         server.createContext(
                 "/v1/changes/a/explanation",
-                exchange -> sendBody(exchange, Objects.requireNonNullElse(bodies.poll(), LANDED)));
+                exchange -> {
+                    if (coordinatorList != null && bodies.isEmpty()) {
+                        exchange.close();
+                    } else {
+                        sendBody(exchange, Objects.requireNonNullElse(bodies.poll(), LANDED));
+                    }
+                });
+        server.createContext(
+                "/v1/coordinators",
+                exchange -> sendBody(exchange, Objects.requireNonNullElse(coordinatorList, "{'coordinators':[]}")));
         server.start();
         try {
             Path configFile = directory.resolve("client.yaml");

@@ -159,6 +159,8 @@ class WebPageIT {
 
         browser.applyAction("Pause landing", MARKUP_TITLE);
         browser.waitForText(".banner", MARKUP_TITLE);
+        browser.applyAction("Land only urgent changes", "narrower");
+        browser.waitForText(".banner", "except for urgent changes");
         browser.applyAction("Resume landing", null);
         browser.applyAction("Set budget", "77");
         browser.applyAction("Drain", null);

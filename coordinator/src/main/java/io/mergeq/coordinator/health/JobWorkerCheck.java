@@ -19,11 +19,14 @@ public final class JobWorkerCheck {
     /** Considers only the jobs that a build of {@code targets} needs. */
     public static Optional<String> findProblem(QueueView queue, List<String> targets) {
         JobLedger jobs = queue.getLedger().getJobs();
+        boolean hasOutdatedWorker = queue.getLedger()
+                .streamActiveSessions()
+                .anyMatch(session -> session.labels().isEmpty());
         return jobs.selectJobs(targets).stream()
                 .filter(job -> !jobs.hasWorker(job))
                 .map(job -> "job " + job.name() + " has no worker "
                         + (job.labels().isEmpty()
-                                ? "of release 0.4 or later"
+                                ? (hasOutdatedWorker ? "of release 0.4 or later" : "that accepts builds")
                                 : "with the labels " + String.join(",", job.labels())))
                 .reduce((first, second) -> first + "; " + second);
     }

@@ -70,6 +70,11 @@ final class ApiCall {
         return bodyReader.readBody(context, type);
     }
 
+    /** Refuses a body other than an empty object, so that no field is ignored. */
+    void requireNoFields() {
+        bodyReader.requireNoFields(context);
+    }
+
     /** Returns the path parameter {@code id}. */
     ChangeId getChangeId() {
         return new ChangeId(getIdParameter("id"));
@@ -86,7 +91,9 @@ final class ApiCall {
         context.queryParamMap().forEach((name, values) -> {
             if (!List.of(names).contains(name)) {
                 throw ApiException.forField(
-                        name, "is not a known query parameter; expected " + String.join(", ", names));
+                        name,
+                        "is not a known query parameter; expected "
+                                + (names.length == 0 ? "none" : String.join(", ", names)));
             } else if (values.size() > 1) {
                 throw ApiException.forField(name, "must be given at most once");
             }

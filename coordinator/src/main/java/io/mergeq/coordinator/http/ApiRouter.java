@@ -7,6 +7,7 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.auth.Authenticator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -42,27 +43,37 @@ final class ApiRouter {
      * also return a {@link LongPoll} or a future.
      */
     <T> void addRead(String path, Function<ApiCall, T> handler) {
-        routes.get(path, context -> {
-            ApiCall call = authenticateCall(context);
-            context.future(() -> reads.serveRead(context, () -> handler.apply(call)));
-        });
+        addAsyncGet(path, (call, context) -> reads.serveRead(context, () -> handler.apply(call)));
     }
 
     /** Adds a route whose {@code handler} may block, and may also return a {@link StreamingResponse}. */
     void addGet(String path, Handler handler) {
         routes.get(path, context -> serveRequest(context, handler, blockingReads));
+        routes.head(path, context -> {
+            authenticateCall(context);
+            context.header("Allow", "GET");
+            throw new ApiException(ErrorCode.METHOD_NOT_ALLOWED, "the path " + path + " allows only GET");
+        });
     }
 
     /** Adds a route whose {@code handler} returns at once, with a future that completes when it has written the response. */
     void addAsyncGet(String path, BiFunction<ApiCall, Context, CompletableFuture<Void>> handler) {
-        routes.get(path, context -> {
-            ApiCall call = authenticateCall(context);
-            context.future(() -> handler.apply(call, context));
-        });
+        // Javalin answers HEAD with status 200 unless a route handles it.
+        for (HandlerType method : List.of(HandlerType.GET, HandlerType.HEAD)) {
+            routes.addHttpHandler(method, path, context -> {
+                ApiCall call = authenticateCall(context);
+                context.future(() -> handler.apply(call, context));
+            });
+        }
     }
 
-    void addPost(String path, Handler handler) {
-        routes.post(path, context -> serveRequest(context, handler, writes));
+    /** Adds a route that takes only the query parameters {@code parameterNames}. */
+    void addPost(String path, Handler handler, String... parameterNames) {
+        Handler checkedHandler = call -> {
+            call.checkParameters(parameterNames);
+            return handler.handleCall(call);
+        };
+        routes.post(path, context -> serveRequest(context, checkedHandler, writes));
     }
 
     /** Adds a route that needs no token. It shares no limit with the others, and takes only small bodies. */

@@ -43,6 +43,7 @@ record ChangeRoutes(QueueService service, ReadExecutor reads, EventWatcher watch
 
     private ChangeDetail cancelChange(ApiCall call) {
         ChangeId id = call.getChangeId();
+        call.requireNoFields();
         boolean isAuthorized = call.isAdministrator() || isPullRequestAuthor(id, call.getUserName());
         Commands.commitCommand(service, new Command.CancelChange(id, call.getUserName(), isAuthorized));
         return ChangeReader.ofStateThread(service).readChange(id);

@@ -28,16 +28,16 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
             return new Control.PauseLanding(
                     request.reason(), call.getUserName(), Boolean.TRUE.equals(request.allowUrgent()));
         });
-        addControl(router, ControlEndpoint.RESUME, call -> new Control.ResumeLanding(call.getUserName()));
+        addControlWithoutBody(router, ControlEndpoint.RESUME, call -> new Control.ResumeLanding(call.getUserName()));
         addControl(
                 router,
                 ControlEndpoint.BUDGET,
                 call -> new Control.SetBudget(call.readBody(BudgetRequest.class).budget(), call.getUserName()));
-        addControl(
+        addControlWithoutBody(
                 router,
                 ControlEndpoint.DRAIN,
                 call -> new Control.SetWorkerDrained(call.getWorkerName(), true, call.getUserName()));
-        addControl(
+        addControlWithoutBody(
                 router,
                 ControlEndpoint.UNDRAIN,
                 call -> new Control.SetWorkerDrained(call.getWorkerName(), false, call.getUserName()));
@@ -49,16 +49,25 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
         router.addRead("/v1/controls", this::listControls);
     }
 
-    private void addControl(ApiRouter router, ControlEndpoint endpoint, Function<ApiCall, Control> parser) {
-        router.addPost(endpoint.path, call -> {
-            if (!call.isAdministrator()) {
-                throw new ApiException(
-                        ErrorCode.PERMISSION_DENIED,
-                        "controls require the role administrator, which user " + call.getUserName() + " lacks");
-            }
-            call.checkParameters("control_version");
-            return applyControl(parser.apply(call), call.findLongParameter("control_version"));
+    private void addControlWithoutBody(ApiRouter router, ControlEndpoint endpoint, Function<ApiCall, Control> parser) {
+        addControl(router, endpoint, call -> {
+            call.requireNoFields();
+            return parser.apply(call);
         });
+    }
+
+    private void addControl(ApiRouter router, ControlEndpoint endpoint, Function<ApiCall, Control> parser) {
+        router.addPost(
+                endpoint.path,
+                call -> {
+                    if (!call.isAdministrator()) {
+                        throw new ApiException(
+                                ErrorCode.PERMISSION_DENIED,
+                                "controls require the role administrator, which user " + call.getUserName() + " lacks");
+                    }
+                    return applyControl(parser.apply(call), call.findLongParameter("control_version"));
+                },
+                "control_version");
     }
 
     private QueueSummary applyControl(Control control, @Nullable Long observedVersion) {

@@ -65,16 +65,23 @@ record EventRoutes(QueueService service, EventWatcher watcher) {
     }
 
     EventPage readPage(long afterSequence, int limit) {
+        return readPage(afterSequence, limit, MAX_PAGE_ELEMENT_COUNT);
+    }
+
+    /** Ends the page with the event that reaches {@code maxElementCount}. */
+    EventPage readPage(long afterSequence, int limit, int maxElementCount) {
         try {
             HistoryReader history = service.getHistory();
             long eventCount = Math.min(limit, history.getLastEventSequence() - afterSequence);
             List<LogEntry> entries = new ArrayList<>();
             int elementCount = 0;
-            while (entries.size() < eventCount && elementCount < MAX_PAGE_ELEMENT_COUNT) {
+            while (entries.size() < eventCount && elementCount < maxElementCount) {
                 int readCount = Math.min(EVENTS_PER_READ, limit - entries.size());
                 for (LoggedEvent logged : history.readEvents(afterSequence + entries.size(), readCount)) {
-                    entries.add(LogEventMapper.toLogEntry(logged.timeMs(), logged.event(), history));
-                    elementCount += countListElements(logged.event());
+                    if (elementCount < maxElementCount) {
+                        entries.add(LogEventMapper.toLogEntry(logged.timeMs(), logged.event(), history));
+                        elementCount += countListElements(logged.event());
+                    }
                 }
             }
             return new EventPage(entries, toCursor(afterSequence + entries.size()));

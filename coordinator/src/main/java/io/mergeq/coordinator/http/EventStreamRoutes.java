@@ -4,12 +4,12 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.api.events.LogEntry;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -29,6 +29,7 @@ final class EventStreamRoutes implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EventStreamRoutes.class);
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(5);
     private static final int PAGE_SIZE = 200;
+    private static final int MAX_PAGE_ELEMENT_COUNT = 2_000;
 
     /** Bounds how often a stream that has caught up reads the history. */
     private static final long BATCH_DELAY_MS = 50;
@@ -42,6 +43,9 @@ final class EventStreamRoutes implements AutoCloseable {
             TimeUnit.MINUTES,
             new SynchronousQueue<>(),
             task -> new Thread(task, "http-event-stream"));
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record EncodedPage(byte[] bytes, long lastSequence) {}
 
     EventStreamRoutes(EventRoutes events, ReadExecutor reads) {
         this.events = events;
@@ -106,12 +110,14 @@ final class EventStreamRoutes implements AutoCloseable {
                 !remaining.isNegative();
                 remaining = Duration.ofNanos(deadlineNanos - System.nanoTime())) {
             events.watcher().awaitEventAfter(sequence, remaining).get();
-            List<String> entries = readEntries(sequence);
-            for (String entry : entries) {
-                writeMessage(output, "id: " + events.toCursor(++sequence) + "\ndata: " + entry);
+            EncodedPage page = readPage(sequence);
+            // Without memory the stream ends, and its client resumes.
+            try (ResponseMemory.Reservation unused = reads.getResponseMemory().reserveBytes(page.bytes().length)) {
+                output.write(page.bytes());
+                output.flush();
             }
-            output.flush();
-            if (entries.size() < PAGE_SIZE) {
+            sequence = page.lastSequence();
+            if (sequence >= events.getLastSequence()) {
                 Thread.sleep(BATCH_DELAY_MS);
             }
         }
@@ -122,10 +128,18 @@ final class EventStreamRoutes implements AutoCloseable {
         return reads.runLinearizableRead(events::getLastSequence);
     }
 
-    private List<String> readEntries(long afterSequence) throws InterruptedException, ExecutionException {
-        return reads.runLocalRead(() -> events.readPage(afterSequence, PAGE_SIZE).events().stream()
-                        .map(ApiJson::formatJson)
-                        .toList())
+    private EncodedPage readPage(long afterSequence) throws InterruptedException, ExecutionException {
+        return reads.runLocalRead(() -> {
+                    StringBuilder text = new StringBuilder();
+                    long sequence = afterSequence;
+                    for (LogEntry entry : events.readPage(afterSequence, PAGE_SIZE, MAX_PAGE_ELEMENT_COUNT)
+                            .events()) {
+                        text.append("id: " + events.toCursor(++sequence) + "\ndata: ")
+                                .append(ApiJson.formatJson(entry))
+                                .append("\n\n");
+                    }
+                    return new EncodedPage(text.toString().getBytes(StandardCharsets.UTF_8), sequence);
+                })
                 .get();
     }
 

@@ -60,7 +60,7 @@ public final class HttpServer implements AutoCloseable {
         reads = new ReadExecutor(service);
         monitor = QueueMonitor.start(service, health, Clock.systemUTC());
         eventStreams = new EventStreamRoutes(new EventRoutes(service, watcher), reads);
-        logRoutes = new BuildLogRoutes(logs);
+        logRoutes = new BuildLogRoutes(logs, reads);
         javalin = Javalin.create(settings -> {
             ServerSettings.configureServer(settings, config);
             WebPage.registerFiles(settings);

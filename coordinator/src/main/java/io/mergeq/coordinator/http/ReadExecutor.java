@@ -1,6 +1,5 @@
 package io.mergeq.coordinator.http;
 
-import com.google.common.util.concurrent.MoreExecutors;
 import io.javalin.http.Context;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
@@ -28,21 +27,25 @@ import java.util.function.Supplier;
  */
 final class ReadExecutor implements AutoCloseable {
     private static final int THREAD_COUNT = Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
+    private static final int MAX_LARGE_RESPONSE_COUNT = 2_000;
     /** The client of a read that has waited longer has probably given up. */
     private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(5);
-    /** A larger response may not fit the socket's buffer, so that its write blocks on a slow client. */
-    static final int MAX_SMALL_RESPONSE_BYTES = 32 << 10;
 
     private final ExecutorService readThreads =
             Executors.newFixedThreadPool(THREAD_COUNT, task -> new Thread(task, "http-read"));
     private final ExecutorService largeResponseThreads = new ThreadPoolExecutor(
             0,
-            ApiLimits.MAX_REQUESTS_IN_FLIGHT,
+            MAX_LARGE_RESPONSE_COUNT,
             1,
             TimeUnit.MINUTES,
             new SynchronousQueue<>(),
             task -> new Thread(task, "http-large-response"),
-            new ThreadPoolExecutor.CallerRunsPolicy());
+            (task, executor) -> {
+                throw new ApiException(
+                        ErrorCode.OVERLOADED,
+                        "the coordinator is at its limit of " + executor.getMaximumPoolSize() + " large responses");
+            });
+    private final ResponseMemory responseMemory = new ResponseMemory();
     private final List<BatchedRead<?, ?>> batchedReads = new ArrayList<>();
     private final Supplier<CompletableFuture<Long>> barrier;
     private final RequestLimit reads = new RequestLimit(ApiLimits.MAX_READS_IN_FLIGHT, "reads");
@@ -94,7 +97,26 @@ final class ReadExecutor implements AutoCloseable {
     CompletableFuture<Void> serveRead(Context context, Supplier<Object> read) {
         return reads.runWithPermit(() -> runLinearizableRead(read)
                 .thenCompose(this::resolveBody)
-                .thenComposeAsync(body -> writeBody(context, body), readThreads));
+                .thenComposeAsync(body -> writeBody(context, Responses.encodeJson(body)), readThreads));
+    }
+
+    ResponseMemory getResponseMemory() {
+        return responseMemory;
+    }
+
+    /** Sends a large {@code json} on a thread of its own, so that a slow client delays only itself. */
+    CompletableFuture<Void> writeBody(Context context, byte[] json) {
+        if (json.length <= ResponseMemory.MAX_SMALL_RESPONSE_BYTES) {
+            Responses.writeEncodedJson(context, json);
+            return CompletableFuture.allOf();
+        }
+        return CompletableFuture.runAsync(
+                () -> {
+                    try (ResponseMemory.Reservation unused = responseMemory.reserveBytes(json.length)) {
+                        Responses.sendEncodedJson(context, json);
+                    }
+                },
+                largeResponseThreads);
     }
 
     int countLongPolls() {
@@ -113,14 +135,6 @@ final class ReadExecutor implements AutoCloseable {
         BatchedRead<K, V> read = new BatchedRead<>("http-" + name, loader);
         batchedReads.add(read);
         return read::readValue;
-    }
-
-    /** Javalin sends the response on the thread that completes the future. */
-    private CompletableFuture<Void> writeBody(Context context, Object body) {
-        byte[] json = Responses.encodeJson(body);
-        return CompletableFuture.runAsync(
-                () -> Responses.writeEncodedJson(context, json),
-                json.length > MAX_SMALL_RESPONSE_BYTES ? largeResponseThreads : MoreExecutors.directExecutor());
     }
 
     private CompletableFuture<Object> resolveBody(Object result) {

@@ -27,6 +27,7 @@ import io.mergeq.api.ErrorCode;
 import io.mergeq.api.JsonErrors;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
@@ -67,8 +68,19 @@ final class RequestBodyReader {
     }
 
     <T> T readBody(Context context, Class<T> type) {
+        return readBody(context, type, "");
+    }
+
+    void requireNoFields(Context context) {
+        readBody(context, NoFields.class, "{}");
+    }
+
+    private record NoFields() {}
+
+    private <T> T readBody(Context context, Class<T> type, String defaultBody) {
         try {
-            byte[] body = readBytes(context);
+            byte[] sentBody = readBytes(context);
+            byte[] body = sentBody.length > 0 ? sentBody : defaultBody.getBytes(StandardCharsets.UTF_8);
             acquireTokenPermits(context, sizeCheck.checkDocument(body));
             JsonNode document = MAPPER.readTree(body);
             if (!document.isObject()) {

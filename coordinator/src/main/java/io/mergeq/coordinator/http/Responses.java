@@ -41,6 +41,17 @@ final class Responses {
                 .result(json);
     }
 
+    /** Like {@link #writeEncodedJson}, but returns only once the client has taken {@code json}, and keeps no copy. */
+    static void sendEncodedJson(Context context, byte[] json) {
+        writeEncodedJson(context, json);
+        try {
+            Objects.requireNonNull(context.resultInputStream()).transferTo(context.outputStream());
+        } catch (IOException e) {
+            LOG.debug("The client closed the connection during a response", e);
+        }
+        context.result(new byte[0]);
+    }
+
     static void writeFailure(Exception failure, Context context) {
         ApiError error = convertFailure(failure, context).getError();
         Long retryAfterMs = error.retryAfterMs();

@@ -22,6 +22,9 @@ final class ServerSettings {
 
     private static final int ACCEPT_QUEUE_SIZE = 1_024;
 
+    /** Fits a percent-encoded target and author of the greatest length, and a cursor. */
+    private static final int MAX_REQUEST_HEADER_BYTES = 64 << 10;
+
     private ServerSettings() {}
 
     static void configureServer(JavalinConfig settings, CoordinatorConfig config) {
@@ -42,6 +45,7 @@ final class ServerSettings {
     private static ServerConnector createConnector(Server server, HttpConfiguration http, CoordinatorConfig config) {
         // Jetty would allocate a cache of about 100 KB for each of the thousands of open connections.
         http.setHeaderCacheSize(0);
+        http.setRequestHeaderSize(MAX_REQUEST_HEADER_BYTES);
         SslContextFactory.Server tls = null;
         if (config.tls().isPresent()) {
             tls = new SslContextFactory.Server();

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * retried alone, alternately with the others. It is the cause only if the same step succeeds for other content, either in a
  * probe or in a landing that directly follows a retry. A new leader starts again.
  */
-final class FailureIsolation {
+public final class FailureIsolation {
+    private static final String PROBLEM_PREFIX = "change ";
+
     /** One failure may be a transient fault. */
     static final int REQUIRED_FAILURE_COUNT = 3;
 
@@ -113,13 +115,19 @@ final class FailureIsolation {
         bisection.retainSuspects(isUndecided);
     }
 
+    /** Returns whether {@code remoteError} concerns only an isolated change, so that independent changes still land. */
+    public static boolean isProblemOfOneChange(String remoteError) {
+        return remoteError.startsWith(PROBLEM_PREFIX);
+    }
+
     /** Names the change that has been isolated longest, and its latest error. */
     @Nullable
     String describeProblem() {
         return isolatedChanges.entrySet().stream()
                 .findFirst()
-                .map(entry -> "change " + entry.getKey() + " cannot land, and is retried until it lands, fails or is"
-                        + " cancelled: " + entry.getValue().message)
+                .map(entry ->
+                        PROBLEM_PREFIX + entry.getKey() + " cannot land, and is retried until it lands, fails or is"
+                                + " cancelled: " + entry.getValue().message)
                 .orElse(null);
     }
 

@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
+import io.mergeq.api.ChangeExplanation.WaitReason;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.core.QueueView;
@@ -158,6 +159,9 @@ public final class ChangeExplainer {
                 outcome.map(ChangeForecast::getLandProbability).orElse(null),
                 forecast.filter(known -> isPredictable)
                         .map(ChangeForecast::findEstimate)
+                        // The forecast has no time for the verdict of a dependency whose builds have ended.
+                        .filter(estimate ->
+                                subject.status().reason() != WaitReason.DEPENDENCIES || estimate.landAtMs() > nowMs)
                         .orElse(null),
                 forecast.map(known -> known.listBlockers(isPredictable)).orElse(List.of()),
                 forecast.map(known -> known.listNodes(isPredictable)).orElse(List.of()),

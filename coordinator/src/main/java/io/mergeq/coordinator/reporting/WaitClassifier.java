@@ -9,6 +9,7 @@ import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.health.JobWorkerCheck;
+import io.mergeq.coordinator.landing.FailureIsolation;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
@@ -61,7 +62,11 @@ final class WaitClassifier {
         if (isInOutage(queue, change)
                 && (hold == null ? VerdictRules.findEligiblePass(change) == null : hold.isCausedBySuspect())) {
             return new WaitStatus(
-                    WaitReason.OUTAGE, "Builds fail without this change too. It is built again when they recover.");
+                    WaitReason.OUTAGE,
+                    "Builds fail without this change too. "
+                            + (change.getRunningBuilds().isEmpty()
+                                    ? "It is built again when they recover."
+                                    : "It is being built, and can land if it passes."));
         } else if (hold == HoldReason.MAINLINE_BROKEN) {
             return new WaitStatus(
                     WaitReason.HELD,
@@ -71,8 +76,10 @@ final class WaitClassifier {
                     WaitReason.HELD,
                     "Held because " + StatusMapper.convertEnum(hold, Hold.class).getDescription()
                             + ". On release it re-enters at the end of the queue and needs new builds.");
-        } else if (remoteError != null) {
+        } else if (remoteError != null && !FailureIsolation.isProblemOfOneChange(remoteError)) {
             return new WaitStatus(WaitReason.REMOTE_ERROR, "Nothing lands while the git remote fails: " + remoteError);
+        } else if (remoteError != null && VerdictRules.findEligiblePass(change) != null) {
+            return new WaitStatus(WaitReason.REMOTE_ERROR, "A build passed, but " + remoteError);
         } else if (queue.getMainline().isLanding(change.getId())) {
             return new WaitStatus(WaitReason.LANDING, "It is being pushed to the mainline.");
         } else if (pause != null && queue.isLandingPausedFor(change)) {

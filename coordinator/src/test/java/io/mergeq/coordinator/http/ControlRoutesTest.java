@@ -68,6 +68,30 @@ class ControlRoutesTest {
     }
 
     @Test
+    void requestThatEqualsAnUndoneOneIsStale() throws Exception {
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.V4));
+        controls.pauseLanding("incident");
+        String path = "/v1/queue/pause?control_version=0";
+        assertThat(sendControl(path, "{'reason':'incident'}").statusCode()).isEqualTo(200);
+
+        controls.resumeLanding();
+        assertThat(ServerFixture.parseError(sendControl(path, "{'reason':'incident'}"))
+                        .code())
+                .isEqualTo(ErrorCode.STALE_CONTROL);
+        assertThat(controls.listControls(null, 5).events()).hasSize(2);
+    }
+
+    @Test
+    void routeWithoutFieldsRefusesOne() throws Exception {
+        controls.pauseLanding("incident");
+        String path = "/v1/queue/resume?control_version=1";
+        assertThat(ServerFixture.parseError(sendControl(path, "{'allow_urgent':true}"))
+                        .field())
+                .isEqualTo("allow_urgent");
+        assertThat(sendControl(path, "").statusCode()).isEqualTo(200);
+    }
+
+    @Test
     void urgentChangesAreListedFirstAcrossPages() {
         server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.V2));
         ControlClient administrator = server.createClient("admin").getControls();

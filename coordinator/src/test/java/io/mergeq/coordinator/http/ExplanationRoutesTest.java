@@ -11,14 +11,18 @@ import io.mergeq.api.HealthProblem;
 import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.attribution.AttributionCheck;
+import io.mergeq.core.attribution.Outage;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
+import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.Payload;
@@ -73,6 +77,55 @@ class ExplanationRoutesTest {
         assertThat(paused.waitReason()).isEqualTo(WaitReason.PAUSED);
         assertThat(paused.summary()).contains("admin", "release freeze");
         assertThat(paused.estimate()).isNull();
+    }
+
+    @Test
+    void givesNoEstimateOfZeroBehindADependencyThatAwaitsItsVerdict() {
+        openSession();
+        submitChange("earlier", "y");
+        runBuild("earlier", BuildResult.PASSED);
+        server.service.landProbability = 0;
+        submitChange("a", "x");
+        submitChange("b", "x");
+        runBuild("a", BuildResult.FAILED);
+        server.service.applyCommand(
+                new Command.FundBuild(new ChangeId("b"), BuildKind.SPECULATIVE, List.of(new ChangeId("a"))));
+        server.service.applyCommand(
+                new Command.FinishBuild(new BuildId(++buildCount), SESSION, BuildReport.of(BuildResult.PASSED)));
+
+        assertThat(explainChange("b").waitReason()).isEqualTo(WaitReason.DEPENDENCIES);
+        assertThat(explainChange("b").estimate()).isNull();
+    }
+
+    @Test
+    void namesAnErrorOfOneChangeOnlyToChangesThatHavePassed() {
+        openSession();
+        submitChange("a", "x");
+        server.service.applyCommand(new MainlineCommand.SetRemoteError("change other cannot land"));
+        assertThat(explainChange("a").waitReason()).isEqualTo(WaitReason.PLANNING);
+    }
+
+    @Test
+    void doesNotCallAbsentWorkersOutdated() {
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.LATEST));
+        submitChange("a", "x");
+        server.service.applyCommand(new MainlineCommand.UpdateMainline(
+                new MainlineUpdate(null, "tip", false, List.of(), false, List.of(), List.of()), 0));
+        server.service.applyCommand(
+                new MainlineCommand.RequireJobs("tip", List.of(new RequiredJob("test", "make", List.of(), List.of()))));
+
+        assertThat(explainChange("a").summary()).contains("job test has no worker that accepts builds");
+    }
+
+    @Test
+    void saysThatAChangeIsBeingBuiltDuringAnOutage() {
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.LATEST));
+        openSession();
+        submitChange("fix", "x");
+        server.service.applyCommand(new Command.FundBuild(new ChangeId("fix"), BuildKind.SPECULATIVE, List.of()));
+        server.service.applyCommand(new AttributionCommand.SetOutage(new Outage(0, new BuildId(1), false)));
+
+        assertThat(explainChange("fix").summary()).endsWith("It is being built, and can land if it passes.");
     }
 
     @Test

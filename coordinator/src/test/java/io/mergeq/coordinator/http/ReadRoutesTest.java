@@ -26,6 +26,7 @@ import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.Submission;
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +50,28 @@ class ReadRoutesTest {
         server.client.submitChange(createRequest("b", "x", "y"));
         server.createClient("bob").submitChange(createRequest("c", "z"));
         server.client.submitChange(createRequest("d", "z"));
+    }
+
+    @Test
+    void headHasTheStatusOfGet() throws Exception {
+        HttpRequest.Builder head =
+                server.createBuilder("/v1/changes/absent", "alice").method("HEAD", HttpRequest.BodyPublishers.noBody());
+        assertThat(ServerFixture.HTTP
+                        .send(head.build(), HttpResponse.BodyHandlers.discarding())
+                        .statusCode())
+                .isEqualTo(404);
+        head.setHeader("Authorization", "Bearer unknown");
+        assertThat(ServerFixture.HTTP
+                        .send(head.build(), HttpResponse.BodyHandlers.discarding())
+                        .statusCode())
+                .isEqualTo(401);
+    }
+
+    @Test
+    void filtersByATargetOfTheGreatestLength() {
+        assertThat(server.sendGet("/v1/changes?target=" + "%E7%95%8C".repeat(1_000))
+                        .statusCode())
+                .isEqualTo(200);
     }
 
     @Test

@@ -22,6 +22,7 @@ import io.mergeq.config.User;
 import io.mergeq.coordinator.auth.InMemoryRevocations;
 import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.core.command.Command;
+import io.mergeq.protocol.logs.LogChunk;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -44,6 +45,9 @@ final class ServerFixture implements AutoCloseable {
     final InMemoryQueueService service = new InMemoryQueueService();
     final ClusterHealth health = new ClusterHealth(InstantSource.system());
     final QueueClient client;
+
+    /** The log of every build. */
+    volatile Optional<LogChunk> log = Optional.empty();
 
     private final Map<String, Token> tokens =
             Map.of("admin", Token.generate(), "alice", Token.generate(), "bob", Token.generate());
@@ -89,7 +93,7 @@ final class ServerFixture implements AutoCloseable {
                         Optional.empty()),
                 service,
                 new InMemoryMembershipService(base.peers()),
-                (build, offset) -> Optional.empty(),
+                (build, offset) -> log,
                 new InMemoryRevocations(),
                 health,
                 Optional.empty());

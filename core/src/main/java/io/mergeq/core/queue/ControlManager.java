@@ -5,6 +5,7 @@ import static io.mergeq.core.command.Rejection.Reason.UNKNOWN_WORKER;
 
 import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.CommandRejectedException;
 import io.mergeq.core.command.Control;
@@ -32,11 +33,13 @@ public final class ControlManager implements Control.Visitor<CommandRejectedExce
 
     public void applyRequest(Command.ApplyControl request) throws CommandRejectedException {
         List<Command.ApplyControl> laterRequests = state.controls.getRequestsAfter(request.observedVersion());
-        if (laterRequests.contains(request)) {
+        int repetitionIndex = laterRequests.indexOf(request);
+        // An equal request may be another client's, so it is a repetition only while its setting still holds.
+        if (repetitionIndex >= 0 && state.rulesVersion < RulesVersion.V4) {
             return;
         }
         String settingName = request.control().getSettingName();
-        for (Command.ApplyControl later : laterRequests) {
+        for (Command.ApplyControl later : laterRequests.subList(repetitionIndex + 1, laterRequests.size())) {
             if (later.control().getSettingName().equals(settingName)) {
                 throw new CommandRejectedException(
                         Rejection.Reason.STALE_CONTROL,
@@ -44,8 +47,10 @@ public final class ControlManager implements Control.Visitor<CommandRejectedExce
                                 + request.observedVersion());
             }
         }
-        applyControl(request.control());
-        state.controls = state.controls.withRequest(request);
+        if (repetitionIndex < 0) {
+            applyControl(request.control());
+            state.controls = state.controls.withRequest(request);
+        }
     }
 
     public void applyControl(Control control) throws CommandRejectedException {

@@ -1,0 +1,73 @@
+package io.mergeq.coordinator.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.protocol.logs.LogChunk;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class SlowClientTest {
+    @AutoClose
+    private final ServerFixture server = new ServerFixture();
+
+    @Test
+    void stalledDownloadsOfALogDelayNoOtherReader() throws IOException {
+        // Escapes make the response larger than the buffers of a connection.
+        server.log = Optional.of(new LogChunk(ByteString.copyFrom(new byte[1 << 20]), 1 << 20, true));
+        HttpRequest request = server.createBuilder("/v1/builds/b1/log", "alice").build();
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int index = 0; index < 17; index++) {
+                Socket socket = new Socket();
+                sockets.add(socket);
+                socket.setReceiveBufferSize(1_024);
+                socket.setSoTimeout(20_000);
+                socket.connect(new InetSocketAddress(
+                        request.uri().getHost(), request.uri().getPort()));
+                String authorization =
+                        request.headers().firstValue("Authorization").orElseThrow();
+                socket.getOutputStream()
+                        .write(("GET /v1/builds/b1/log HTTP/1.0\r\nAuthorization: " + authorization + "\r\n\r\n")
+                                .getBytes(StandardCharsets.UTF_8));
+                assertThat(socket.getInputStream().read()).isEqualTo('H');
+            }
+            server.log = Optional.of(new LogChunk(ByteString.copyFromUtf8("line"), 4, true));
+            assertThat(server.client.getBuildLog("b2").text()).isEqualTo("line");
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void pageEndsWithTheEventThatReachesTheElementLimit() {
+        List.of("a", "b", "c").forEach(id -> server.client.submitChange(ServerFixture.createRequest(id, "x", "y")));
+        try (EventWatcher watcher = EventWatcher.start(server.service)) {
+            assertThat(new EventRoutes(server.service, watcher)
+                            .readPage(1, 100, 3)
+                            .events())
+                    .hasSize(2);
+        }
+    }
+
+    @Test
+    void largeResponsesShareABoundedMemory() {
+        ResponseMemory memory = new ResponseMemory(100_000);
+        try (ResponseMemory.Reservation unused = memory.reserveBytes(100_000)) {
+            ServerFixture.assertErrorCode(ErrorCode.OVERLOADED, () -> memory.reserveBytes(50_000));
+            memory.reserveBytes(1_000).close();
+        }
+        memory.reserveBytes(50_000).close();
+    }
+}

@@ -1,0 +1,6 @@
+# A waiting change showed an estimate of 0 s
+
+Found by a model, as a tester. The forecast resolves a dependency with a failed build at once, because it has no model of the time that a verdict takes.
+A change that waits for dependencies now gets no estimate if that would be the present.
+
+Test: `ExplanationRoutesTest.givesNoEstimateOfZeroBehindADependencyThatAwaitsItsVerdict`.
