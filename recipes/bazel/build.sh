@@ -6,24 +6,8 @@ trap 'rm -r "$directory"' EXIT
 
 # Bazel matches the expression against the whole list, which it formats as [a, b].
 bazel query "$@" '//... except attr(tags, "(^\[|, )manual(, |\]$)", //...)' >"$directory/rules"
-if grep -qFx '*' "$MERGEQ_TARGETS_FILE"; then
-    cp "$directory/rules" "$directory/selected"
-else
-    python3 - "$(dirname "$0")/.." "$directory/rules" >"$directory/selected" <<'END'
-import os, sys
-
-sys.path.insert(0, sys.argv[1])
-from recipe import list_submodules
-
-requested, rules = (set(open(path, "rb").read().splitlines()) for path in (os.environ["MERGEQ_TARGETS_FILE"], sys.argv[2]))
-for name in sorted(requested - rules):
-    sys.stderr.buffer.write(b"Skipping " + name + b", which is manual or no rule of this tree.\n")
-# The target command does not see the packages of a submodule, so any change can affect them.
-prefixes = tuple(b"//" + os.fsencode(path) + separator for path in list_submodules() for separator in (b":", b"/"))
-sys.stdout.buffer.writelines(rule + b"\n" for rule in sorted(rules) if rule in requested or rule.startswith(prefixes))
-END
-    [ -s "$directory/selected" ] || exit 0
-fi
+python3 "$(dirname "$0")/select_rules.py" "$directory/rules" >"$directory/selected"
+[ -s "$directory/selected" ] || exit 0
 # In a check of the mainline, a cached pass would hide a test that its environment has broken.
 [ -n "${MERGEQ_CHANGE_ID-unset}" ] || set -- "$@" --nocache_test_results
 echo 0 >"$directory/status"
@@ -38,8 +22,11 @@ grep -avi warning "$directory/output" | grep -aoE '[[:alnum:]_./@+-]+\.[[:alpha:
 case $status in
     # Status 4 means that the targets were built and none of them is a test.
     0 | 4) status=0 ;;
-    1 | 3) python3 - "$directory/events" >>"${MERGEQ_FAILED_TARGETS_FILE:-/dev/null}" <<'END' ;;
+    1 | 3) python3 - "$directory/events" "$(dirname "$0")" >>"${MERGEQ_FAILED_TARGETS_FILE:-/dev/null}" <<'END' ;;
 import json, sys
+
+sys.path.insert(0, sys.argv[2])
+from print_targets import decode_name
 
 labels = set()
 for event in map(json.loads, open(sys.argv[1], encoding="utf-8")):
@@ -51,7 +38,7 @@ for event in map(json.loads, open(sys.argv[1], encoding="utf-8")):
     else:
         failed = kind == "targetCompleted" and not event["completed"].get("success")
     if failed:
-        labels.add(subject["label"].lstrip("@"))
+        labels.add(decode_name(subject["label"]).lstrip("@"))
 sys.stdout.buffer.write("".join(label + "\n" for label in sorted(labels)).encode())
 END
 esac

@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.auth;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.Semaphore;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.config.ConfigException;
@@ -15,6 +17,9 @@ import java.util.List;
 
 /** Checks bearer tokens, which are permanent or belong to a session, and issues sessions. It is thread-safe. */
 public final class Authenticator {
+    static final int MAX_WAITING_SESSION_COUNT = 256;
+
+    private static final Duration WAIT_PERMIT_TIMEOUT = Duration.ofMillis(20);
     public static final Duration SESSION_LIFETIME = Duration.ofDays(7);
 
     private static final Duration REVOCATION_TIMEOUT = Duration.ofSeconds(3);
@@ -25,6 +30,7 @@ public final class Authenticator {
     private final SessionCipher cipher;
     private final List<SessionCipher> acceptedCiphers;
     private final InstantSource clock;
+    private final Semaphore waitPermits = new Semaphore(MAX_WAITING_SESSION_COUNT);
 
     public Authenticator(Credentials credentials, SessionRevocations revocations, InstantSource clock) {
         this(credentials, revocations, clock, "");
@@ -52,7 +58,7 @@ public final class Authenticator {
      */
     public Identity authenticateToken(String token) {
         identifyToken(token);
-        if (isSessionToken(token) && !revocations.awaitCurrentState(REVOCATION_TIMEOUT)) {
+        if (isSessionToken(token) && !awaitRevocations(REVOCATION_TIMEOUT)) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "no quorum of coordinators answered to verify the session");
         }
         return identifyToken(token);
@@ -62,7 +68,7 @@ public final class Authenticator {
     public Identity authenticateWithoutQuorum(String token) {
         identifyToken(token);
         if (isSessionToken(token)) {
-            revocations.awaitCurrentState(DIAGNOSTIC_REVOCATION_TIMEOUT);
+            awaitRevocations(DIAGNOSTIC_REVOCATION_TIMEOUT);
         }
         return identifyToken(token);
     }
@@ -91,6 +97,18 @@ public final class Authenticator {
                 ? token
                 : cipher.encryptSession(new Session(
                         identity, new Token(token).computeHash().hex(), clock.millis() + SESSION_LIFETIME.toMillis()));
+    }
+
+    /** Bounds the threads that wait, so that sessions cannot take those of the probes while the quorum is lost. */
+    private boolean awaitRevocations(Duration timeout) {
+        if (!Uninterruptibles.tryAcquireUninterruptibly(waitPermits, WAIT_PERMIT_TIMEOUT)) {
+            return false;
+        }
+        try {
+            return revocations.awaitCurrentState(timeout);
+        } finally {
+            waitPermits.release();
+        }
     }
 
     private Identity identifyToken(String token) {

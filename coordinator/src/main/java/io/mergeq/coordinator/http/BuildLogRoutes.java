@@ -15,7 +15,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 
 /** Reads the log of one build. A request waits for a thread without holding any of the log. */
 final class BuildLogRoutes implements AutoCloseable {
@@ -53,8 +52,8 @@ final class BuildLogRoutes implements AutoCloseable {
     }
 
     private CompletableFuture<Void> serveRead(LogRead read) {
-        return CompletableFuture.supplyAsync(() -> writeChunk(read, readChunk(read)), readThreads)
-                .thenCompose(Function.identity());
+        return CompletableFuture.completedFuture(read)
+                .thenComposeAsync(started -> writeChunk(started, readChunk(started)), readThreads);
     }
 
     private LogChunk readChunk(LogRead read) {

@@ -1,8 +1,11 @@
 package io.mergeq.coordinator.auth;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.CompletableFuture;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SignInCode;
 import io.mergeq.config.Credentials;
@@ -41,6 +44,24 @@ class AuthenticatorTest {
         String exchanged = authenticator.exchangeToken(session);
         now = now.plus(Duration.ofMinutes(1));
         assertUnauthenticated(() -> authenticator.authenticateToken(exchanged));
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void boundsTheSessionsThatWaitForAQuorum() {
+        InMemoryRevocations revocations = new InMemoryRevocations();
+        revocations.quorum = new CompletableFuture<>();
+        Authenticator blocked =
+                new Authenticator(Credentials.of(peerToken, List.copyOf(users.values())), revocations, () -> now);
+        String session = blocked.exchangeToken(token.value());
+        for (int count = 0; count < Authenticator.MAX_WAITING_SESSION_COUNT; count++) {
+            new Thread(() -> blocked.authenticateToken(session)).start();
+        }
+        await().forever().until(() -> revocations.waitingCount.get() == Authenticator.MAX_WAITING_SESSION_COUNT);
+
+        assertThatThrownBy(() -> blocked.authenticateToken(session)).hasMessageContaining("no quorum");
+        assertThat(blocked.authenticateToken(token.value())).isEqualTo(ALICE);
+        revocations.quorum.complete(true);
     }
 
     @Test

@@ -1,11 +1,16 @@
 package io.mergeq.coordinator.auth;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The revocations of a cluster with one coordinator. */
 public final class InMemoryRevocations implements SessionRevocations {
+    final AtomicInteger waitingCount = new AtomicInteger();
+    volatile CompletableFuture<Boolean> quorum = CompletableFuture.completedFuture(true);
+
     private final Set<String> sessionIds = ConcurrentHashMap.newKeySet();
 
     @Override
@@ -15,7 +20,8 @@ public final class InMemoryRevocations implements SessionRevocations {
 
     @Override
     public boolean awaitCurrentState(Duration timeout) {
-        return true;
+        waitingCount.incrementAndGet();
+        return quorum.join();
     }
 
     @Override

@@ -84,7 +84,7 @@ class ExplanationRoutesTest {
         openSession();
         submitChange("earlier", "y");
         runBuild("earlier", BuildResult.PASSED);
-        server.service.landProbability = 0;
+        server.service.landProbability = 0.0;
         submitChange("a", "x");
         submitChange("b", "x");
         runBuild("a", BuildResult.FAILED);

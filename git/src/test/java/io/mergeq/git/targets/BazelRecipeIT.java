@@ -81,7 +81,8 @@ class BazelRecipeIT {
         TestRemote remote = createWorkspace();
         remote.pushToMainline(Map.ofEntries(
                 Map.entry("WORKSPACE", "local_repository(name = 'vendor', path = 'vendor')\n"),
-                Map.entry(".bazelrc", BAZELRC + "build --//flags:flag=//configured\n"),
+                Map.entry(".bazelrc", BAZELRC + "build --//flags:flag=//configured --aspects=//lint:a.bzl%lint\n"),
+                Map.entry("lint/BUILD", formatRule("tool", "")),
                 Map.entry("vendor/WORKSPACE", ""),
                 Map.entry("vendor/BUILD", formatRule("lib", "'@//lib'")),
                 Map.entry("indirect/BUILD", "filegroup(name = 'men\u00fc', srcs = ['@vendor//:lib'])\n"),
@@ -99,6 +100,7 @@ class BazelRecipeIT {
                 "lib/a.txt", "//indirect:men\u00fc",
                 "configured/new.txt", "//app:app",
                 "compiler/new.txt", "//app:app",
+                "lint/new.txt", "//app:app",
                 "teams/BUILD", "//private:a");
         for (Map.Entry<String, String> entry : expectedTargets.entrySet()) {
             remote.createBranch(entry.getKey(), Map.of(entry.getKey(), "package_group(name = 'all_teams') # edited\n"));
@@ -116,6 +118,15 @@ class BazelRecipeIT {
         assertBuildStatus("//tool:tool\n", 1);
         assertBuildStatus("*\n", 1);
         assertThat(readOutput()).contains("missing.c");
+    }
+
+    @Test
+    void buildsARuleWhoseNameIsNotAscii() throws Exception {
+        TestRemote remote = createWorkspace();
+        remote.writeFiles(Map.of("tool/BUILD.bazel", formatRule("men\u00fc", "")));
+        assertBuildStatus("//tool:men\u00fc\n", 0);
+        remote.writeFiles(Map.of("tool/BUILD.bazel", formatRule("men\u00fc", "'missing.c'")));
+        assertBuildStatus("//tool:men\u00fc\n", 1);
     }
 
     @Test

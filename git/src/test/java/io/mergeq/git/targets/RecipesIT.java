@@ -165,7 +165,7 @@ class RecipesIT {
                 ".",
                 "root",
                 "<name>&eacute;</name><modules><module>money</module><module>child</module><module>literal</module>"
-                        + "<module>remote</module><module>shared</module><module>other</module></modules>"
+                        + "<module>remote</module><module>shared</module><module>other</module><module>two</module><module>two/second.xml</module></modules>"
                         + "<profiles><profile><modules><module>absent</module></modules></profile></profiles>");
         writePom("money", "money_${scala}", "");
         writePom("base", "base", formatDependency("money_${scala}"));
@@ -174,11 +174,14 @@ class RecipesIT {
         writePom("remote", "remote", parent.formatted("published"));
         writePom("shared", "shared", "<build><sourceDirectory>${basedir}/../money/src</sourceDirectory></build>");
         writePom("other", "other", "");
+        writePom("two", "second", formatDependency("money_2"));
+        Files.move(directory.resolve("two/pom.xml"), directory.resolve("two/second.xml"));
+        writePom("two", "first", "");
         writeFile("mvnw", "#!/bin/sh\necho \"$@\"; exit 1\n");
         assertThat(directory.resolve("mvnw").toFile().setExecutable(true)).isTrue();
 
         assertThat(listAffectedTargets("maven", "money/src/Money.java"))
-                .containsExactlyInAnyOrder("money", "child", "literal", "remote", "shared");
+                .containsExactlyInAnyOrder("money", "child", "literal", "remote", "shared", "two");
         assertBuildStatus("maven", "shared", 1);
         assertThat(outputDirectory.resolve("output")).content().contains("./money/pom.xml,./shared/pom.xml");
 
