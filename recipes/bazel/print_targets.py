@@ -70,7 +70,7 @@ def list_configured_labels(nodes: dict[str, ElementTree.Element]) -> set[str]:
     labels = find_labels([*map(read_text, rc_files), *sys.argv[1:]])
     for aspect in [label for label in labels if label.endswith(".bzl")]:
         labels |= find_labels([read_text(convert_label_to_path(aspect))])
-        labels |= {label for label in nodes if label.startswith(aspect.split(":")[0] + ":")}
+        labels |= {label for label, node in nodes.items() if node.tag == "rule" and label.startswith(aspect.split(":")[0] + ":")}
     return labels
 
 

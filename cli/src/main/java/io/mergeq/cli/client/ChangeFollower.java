@@ -1,17 +1,15 @@
 package io.mergeq.cli.client;
 
-import io.mergeq.config.ClientConfig;
-import java.util.function.Supplier;
-import io.mergeq.api.ApiException;
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
-import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.TerminalText;
+import io.mergeq.config.ClientConfig;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Follows a change until it is final, and reports each change of its progress. It outlasts any outage. */

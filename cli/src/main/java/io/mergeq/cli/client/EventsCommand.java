@@ -1,6 +1,5 @@
 package io.mergeq.cli.client;
 
-import java.util.function.Function;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
@@ -14,8 +13,8 @@ import io.mergeq.cli.OptionChecks;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.TerminalText;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

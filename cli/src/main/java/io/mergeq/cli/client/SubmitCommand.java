@@ -104,7 +104,8 @@ public final class SubmitCommand implements Callable<Integer> {
         }
         PrintWriter errors = output.getErrorWriter();
         errors.println(response.id() + " accepted");
-        ChangeDetail change = new ChangeFollower(clientOptions::loadConfig, errors::println).awaitVerdict(response.id());
+        ChangeDetail change =
+                new ChangeFollower(clientOptions::loadConfig, errors::println).awaitVerdict(response.id());
         new ChangePrinter(output, Clock.systemUTC()).printVerdict(change);
         return change.state() == ChangeState.LANDED ? ExitStatus.SUCCESS : ExitStatus.NEGATIVE_RESULT;
     }

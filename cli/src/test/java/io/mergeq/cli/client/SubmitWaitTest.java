@@ -2,7 +2,6 @@ package io.mergeq.cli.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Timeout;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.mergeq.cli.testing.CommandResult;
@@ -22,6 +21,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs {@code submit --wait} against a server that returns a fixed sequence of explanations. */
@@ -65,8 +65,12 @@ class SubmitWaitTest {
         added.createContext("/v1/changes/a/explanation", exchange -> sendBody(exchange, LANDED));
         added.start();
         try {
-            coordinatorList = "{'coordinators':[{'url':'http://localhost:" + added.getAddress().getPort() + "'}]}";
-            assertThat(listProgressLines(formatPending("'summary':''"))).last().asString().startsWith("a retrying");
+            coordinatorList = "{'coordinators':[{'url':'http://localhost:"
+                    + added.getAddress().getPort() + "'}]}";
+            assertThat(listProgressLines(formatPending("'summary':''")))
+                    .last()
+                    .asString()
+                    .startsWith("a retrying");
         } finally {
             added.stop(0);
         }
@@ -88,15 +92,13 @@ class SubmitWaitTest {
         Queue<String> bodies = new ConcurrentLinkedQueue<>(List.of(explanations));
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/v1/changes", exchange -> sendBody(exchange, "{'id':'a'}"));
-        server.createContext(
-                "/v1/changes/a/explanation",
-                exchange -> {
-                    if (coordinatorList != null && bodies.isEmpty()) {
-                        exchange.close();
-                    } else {
-                        sendBody(exchange, Objects.requireNonNullElse(bodies.poll(), LANDED));
-                    }
-                });
+        server.createContext("/v1/changes/a/explanation", exchange -> {
+            if (coordinatorList != null && bodies.isEmpty()) {
+                exchange.close();
+            } else {
+                sendBody(exchange, Objects.requireNonNullElse(bodies.poll(), LANDED));
+            }
+        });
         server.createContext(
                 "/v1/coordinators",
                 exchange -> sendBody(exchange, Objects.requireNonNullElse(coordinatorList, "{'coordinators':[]}")));

@@ -1,7 +1,6 @@
 package io.mergeq.coordinator.auth;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.Semaphore;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.config.ConfigException;
@@ -14,6 +13,7 @@ import io.mergeq.coordinator.auth.SessionCipher.Session;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 
 /** Checks bearer tokens, which are permanent or belong to a session, and issues sessions. It is thread-safe. */
 public final class Authenticator {

@@ -1,11 +1,9 @@
 package io.mergeq.coordinator.auth;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
-import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.CompletableFuture;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SignInCode;
 import io.mergeq.config.Credentials;
@@ -20,8 +18,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class AuthenticatorTest {
     private static final Identity ALICE = new Identity("alice", Role.SUBMITTER);

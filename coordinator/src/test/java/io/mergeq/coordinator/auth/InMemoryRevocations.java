@@ -1,10 +1,10 @@
 package io.mergeq.coordinator.auth;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The revocations of a cluster with one coordinator. */
 public final class InMemoryRevocations implements SessionRevocations {

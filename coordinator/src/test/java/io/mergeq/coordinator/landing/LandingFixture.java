@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.config.Labels;
 import io.mergeq.config.RepositoryConfig;
+import io.mergeq.config.SandboxConfig;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
@@ -48,6 +49,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
@@ -73,10 +75,11 @@ final class LandingFixture implements LandingQueue {
     InMemoryChangeHistory history = new InMemoryChangeHistory();
     QueueStateMachine machine;
 
-    /** These three apply from the next start of a leader. */
+    /** These four apply from the next start of a leader. */
     LandingOptions options = LandingOptions.DEFAULT;
 
     LandingCheck check = LandingCheck.NONE;
+    Optional<String> targetCommand = Optional.empty();
 
     UnaryOperator<LandingRepository> repositoryDecorator = UnaryOperator.identity();
 
@@ -150,7 +153,10 @@ final class LandingFixture implements LandingQueue {
     }
 
     TargetAnalyzer createAnalyzer(Mirror mirror) throws IOException {
-        return TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl()));
+        return TargetAnalyzer.create(
+                mirror,
+                new RepositoryConfig(remote.getUrl(), targetCommand, Duration.ofMinutes(1))
+                        .withSandbox(SandboxConfig.of(SandboxConfig.Type.NONE)));
     }
 
     void startLeader(Mirror mirror) throws IOException {

@@ -18,13 +18,14 @@ import io.mergeq.git.TreeMerger;
 import io.mergeq.git.history.LandedCommits;
 import io.mergeq.git.submission.AcceptedBranch;
 import io.mergeq.git.targets.DiffAnalysis;
+import io.mergeq.git.targets.MainlineGraph;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.targets.TargetImpact;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -59,47 +60,60 @@ public final class MainlineInspector {
         return new LandingCommits(mirror, history, options).createCommits(tip, changes, commitTimeS);
     }
 
-    /** Returns how many leading {@code commits} on {@code tip} affect only the targets of their element of {@code changes}. */
+    /**
+     * Returns how many leading {@code commits} on {@code tip} affect only the targets of their element of {@code changes}. Those
+     * targets come from the graph at submission, which other landings or another target command may have changed since.
+     */
     public int countCoveredCommits(String tip, List<String> commits, List<Submission> changes) throws GitException {
+        if (changes.stream()
+                .limit(commits.size())
+                .allMatch(change -> change.spec().affectsAllTargets())) {
+            return commits.size();
+        }
         List<Set<String>> paths = ModifiedPaths.readPaths(mirror.getGit(), tip, commits);
+        MainlineGraph graph = analyzer.loadMainlineGraph(tip, commits.get(commits.size() - 1));
         int count = 0;
-        while (count < commits.size() && isCovered(changes.get(count), commits.get(count), paths.get(count))) {
+        while (count < commits.size() && isCovered(changes.get(count), commits.get(count), paths.get(count), graph)) {
             count++;
         }
         return count;
     }
 
     /**
-     * Returns the errors of the {@code changes} whose element of {@code commits} makes the target graph invalid. Two edits of
-     * the targets file can be valid separately, and a change may have been accepted with a target that another was to add.
+     * Returns the error of the first of {@code changes} whose element of {@code commits} makes the target graph invalid. Two changes
+     * can be valid separately, and a change may have been accepted with a target that another was to add.
      */
     public Map<ChangeId, String> findGraphErrors(String tip, List<String> commits, List<Submission> changes)
             throws GitException {
         if (commits.isEmpty()) {
             return Map.of();
         }
-        String range = tip + ".." + commits.get(commits.size() - 1);
+        String lastCommit = commits.get(commits.size() - 1);
+        boolean endsInvalid =
+                analyzer.analyzeDiff(tip, lastCommit).findGraphError().isPresent();
         String editingCommits = mirror.getGit()
-                .runCommand("rev-list", "--first-parent", range, "--", TargetAnalyzer.TARGETS_FILE)
+                .runCommand("rev-list", "--first-parent", tip + ".." + lastCommit, "--", TargetAnalyzer.TARGETS_FILE)
                 .output();
-        Map<ChangeId, String> errors = new HashMap<>();
         for (int index = 0; index < commits.size(); index++) {
             String commit = commits.get(index);
             AcceptedBranch change = AcceptedBranch.fromSubmission(changes.get(index));
             String reason = Strings.nullToEmpty(change.analysis().allTargetsReason());
-            if (editingCommits.contains(commit) || reason.startsWith(DiffAnalysis.GRAPH_ERROR_PREFIX)) {
-                analyzer.analyzeDiff(commit + "^", commit)
-                        .findGraphError()
-                        .ifPresent(error -> errors.put(change.getId(), error));
+            if (endsInvalid || editingCommits.contains(commit) || reason.startsWith(DiffAnalysis.GRAPH_ERROR_PREFIX)) {
+                Optional<String> error =
+                        analyzer.analyzeDiff(commit + "^", commit).findGraphError();
+                if (error.isPresent()) {
+                    return Map.of(change.getId(), error.get());
+                }
             }
         }
-        return errors;
+        return Map.of();
     }
 
-    private boolean isCovered(Submission change, String commit, Set<String> paths) {
+    private boolean isCovered(Submission change, String commit, Set<String> paths, MainlineGraph graph) {
         return change.spec().affectsAllTargets()
                 || paths.isEmpty()
-                || GitChange.fromPayload(change.payload()).pathDigest().equals(ModifiedPaths.computeDigest(paths))
+                || (GitChange.fromPayload(change.payload()).pathDigest().equals(ModifiedPaths.computeDigest(paths))
+                        && graph.coversPaths(change.spec(), paths))
                 || computeMainlineImpact(analyzer.analyzeDiff(commit + "^", commit), List.of()).targets().stream()
                         .allMatch(change.spec()::listsTarget);
     }

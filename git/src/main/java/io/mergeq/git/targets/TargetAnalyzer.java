@@ -91,6 +91,17 @@ public final class TargetAnalyzer {
         }
     }
 
+    /** Returns the graphs of two commits, which are empty if one cannot be loaded. */
+    public MainlineGraph loadMainlineGraph(String oldCommit, String newCommit) throws GitException {
+        try {
+            return new MainlineGraph(loadGraph(oldCommit), loadGraph(newCommit));
+        } catch (GitException e) {
+            throw e;
+        } catch (IOException | ConfigException e) {
+            return new MainlineGraph(TreeGraph.EMPTY, TreeGraph.EMPTY);
+        }
+    }
+
     private TreeGraph loadGraph(String commit) throws IOException {
         TargetGraph graph = source.loadGraph(commit);
         return graph.isEmpty()

@@ -1,0 +1,23 @@
+package io.mergeq.git.targets;
+
+import io.mergeq.core.queue.ChangeSpec;
+import java.util.List;
+import java.util.Set;
+
+/** The target graphs before and after a group of commits. They bound the targets of each commit without its own graph. */
+public final class MainlineGraph {
+    private final GraphUnion lastGraph;
+    private final GraphUnion union;
+
+    MainlineGraph(TreeGraph before, TreeGraph after) {
+        lastGraph = new GraphUnion(List.of(after.declared()));
+        union = new GraphUnion(
+                List.of(before.declared(), before.linkedInputs(), after.declared(), after.linkedInputs()));
+    }
+
+    /** Returns whether each of {@code paths} keeps an owner, and {@code change} lists every target that they affect. */
+    public boolean coversPaths(ChangeSpec change, Set<String> paths) {
+        return paths.stream().noneMatch(path -> lastGraph.findOwners(List.of(path)).isEmpty())
+                && union.findTransitiveDependents(union.findOwners(paths)).stream().allMatch(change::listsTarget);
+    }
+}
