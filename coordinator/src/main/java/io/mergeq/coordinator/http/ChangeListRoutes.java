@@ -15,10 +15,12 @@ import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.PendingChange;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +34,7 @@ record ChangeListRoutes(QueueService service) {
     }
 
     /** {@code finalCount} is the history's length when {@code pending} was read, so that a page shows one instant. */
-    private record QueueRead(List<RankedChange> pending, long finalCount) {}
-
-    private record RankedChange(long rank, ChangeSummary summary) {}
+    private record QueueRead(ChangePage pending, long finalCount) {}
 
     private ChangePage listChanges(ApiCall call) {
         call.checkParameters("state", "author", "target", "cursor", "limit");
@@ -44,19 +44,14 @@ record ChangeListRoutes(QueueService service) {
 
         List<String> authors = filter.author() == null ? null : findAuthors(filter.author());
         QueueRead read = service.readCopy((queue, submissions) -> new QueueRead(
-                        listPendingChanges(queue, filter, authors, cursor, limit + 1),
+                        listPendingChanges(queue, filter, authors, cursor, limit),
                         Stream.of(FinalState.values())
                                 .mapToLong(queue::getFinalCount)
                                 .sum()))
                 .join();
-        List<ChangeSummary> pending =
-                read.pending().stream().map(RankedChange::summary).toList();
-        if (pending.size() > limit) {
-            return new ChangePage(
-                    pending.subList(0, limit),
-                    new ChangeCursor(false, read.pending().get(limit).rank()).toString());
-        } else if (filter.state() == ChangeState.PENDING) {
-            return new ChangePage(pending, null);
+        List<ChangeSummary> pending = read.pending().changes();
+        if (read.pending().nextCursor() != null || filter.state() == ChangeState.PENDING) {
+            return read.pending();
         } else if (pending.size() == limit) {
             return new ChangePage(pending, ChangeCursor.HISTORY_START.toString());
         }
@@ -98,17 +93,28 @@ record ChangeListRoutes(QueueService service) {
                         .toList();
     }
 
-    private static List<RankedChange> listPendingChanges(
+    /** The page has a cursor only if further pending changes follow. */
+    private static ChangePage listPendingChanges(
             QueueView queue, ChangeFilter filter, @Nullable List<String> authors, ChangeCursor cursor, int limit) {
         if (cursor.inHistory() || (filter.state() != null && filter.state().isFinal())) {
-            return List.of();
+            return new ChangePage(List.of(), null);
         }
-        long firstRank = Objects.requireNonNullElse(cursor.position(), Long.MIN_VALUE);
-        return selectChanges(queue, filter, authors)
-                .filter(change -> change.getRank() >= firstRank)
-                .limit(limit)
-                .map(change -> new RankedChange(change.getRank(), ChangeMapper.toSummary(change)))
-                .toList();
+        SortedMap<Long, Boolean> listedBySequence = new TreeMap<>();
+        List<ChangeSummary> page = new ArrayList<>();
+        for (PendingChange change : selectChanges(queue, filter, authors).toList()) {
+            long sequence = change.getHoldHistory().firstSequence();
+            boolean isListed = cursor.isListed(sequence);
+            if (!isListed && page.size() < limit) {
+                page.add(ChangeMapper.toSummary(change));
+                isListed = true;
+            }
+            listedBySequence.put(sequence, isListed);
+        }
+        return new ChangePage(
+                page,
+                listedBySequence.containsValue(false)
+                        ? ChangeCursor.forPendingChanges(listedBySequence).toString()
+                        : null);
     }
 
     private static Stream<PendingChange> selectChanges(
@@ -144,7 +150,8 @@ record ChangeListRoutes(QueueService service) {
                                 resolved.stream().limit(finalLimit).map(ChangeMapper::toSummary))
                         .toList(),
                 resolved.size() > finalLimit
-                        ? new ChangeCursor(true, resolved.get(finalLimit - 1).index()).toString()
+                        ? ChangeCursor.forHistory(resolved.get(finalLimit - 1).index())
+                                .toString()
                         : null);
     }
 }

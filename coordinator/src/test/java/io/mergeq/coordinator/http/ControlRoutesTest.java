@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.api.ChangeFilter;
 import io.mergeq.api.ChangePage;
 import io.mergeq.api.ChangeState;
+import io.mergeq.api.ChangeSummary;
 import io.mergeq.api.ControlPage;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.client.ControlClient;
@@ -89,6 +90,23 @@ class ControlRoutesTest {
                         .field())
                 .isEqualTo("allow_urgent");
         assertThat(sendControl(path, "").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void pagesListEachChangeOnceWhateverMovesBetweenThem() {
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.V4));
+        List<String> ids = List.of("a", "b", "c", "d", "e", "f");
+        ids.forEach(id -> server.client.submitChange(ServerFixture.createRequest(id, "t")));
+        ChangeFilter filter = new ChangeFilter(null, null, null);
+        for (boolean urgent : List.of(true, false)) {
+            ChangePage first = server.client.listChanges(filter, null, 3);
+            controls.setChangeUrgent("e", urgent);
+            ChangePage second = server.client.listChanges(filter, first.nextCursor(), 10);
+
+            assertThat(Stream.concat(first.changes().stream(), second.changes().stream()))
+                    .map(ChangeSummary::id)
+                    .containsExactlyInAnyOrderElementsOf(ids);
+        }
     }
 
     @Test

@@ -2,12 +2,10 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.ChangeId;
-import io.mergeq.git.targets.TargetAnalyzer;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
+import io.mergeq.git.targets.TargetAnalyzer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change is checked against the graph at its landing, which can differ from that at its submission. */
 class CurrentGraphTest {
@@ -60,7 +60,13 @@ class CurrentGraphTest {
         queue.runBuilds();
         branches.buildAndLand("edit");
 
-        assertThat(queue.getChange("edit") == null ? queue.history.findChange(new ChangeId("edit")).outcome().spec() : queue.getChange("edit").getSpec())
+        assertThat(
+                        queue.getChange("edit") == null
+                                ? queue.history
+                                        .findChange(new ChangeId("edit"))
+                                        .outcome()
+                                        .spec()
+                                : queue.getChange("edit").getSpec())
                 .matches(ChangeSpec::affectsAllTargets);
     }
 

@@ -17,7 +17,9 @@ public final class MainlineGraph {
 
     /** Returns whether each of {@code paths} keeps an owner, and {@code change} lists every target that they affect. */
     public boolean coversPaths(ChangeSpec change, Set<String> paths) {
-        return paths.stream().noneMatch(path -> lastGraph.findOwners(List.of(path)).isEmpty())
-                && union.findTransitiveDependents(union.findOwners(paths)).stream().allMatch(change::listsTarget);
+        return paths.stream()
+                        .noneMatch(path -> lastGraph.findOwners(List.of(path)).isEmpty())
+                && union.findTransitiveDependents(union.findOwners(paths)).stream()
+                        .allMatch(change::listsTarget);
     }
 }
