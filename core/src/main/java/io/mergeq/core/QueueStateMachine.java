@@ -205,6 +205,11 @@ public final class QueueStateMachine implements SubmissionView {
         }
 
         @Override
+        public void visit(Command.RecordSilence silence) throws CommandRejectedException {
+            sessions.recordSilence(silence);
+        }
+
+        @Override
         public void visit(Command.CloseSession close) throws CommandRejectedException {
             sessions.closeSession(close);
         }

@@ -53,6 +53,16 @@ class JobClaimTest {
                 .containsExactly(CLAIM.url());
     }
 
+    @Test
+    void buildsPreferAStartedJobToAnOlderSessionWithoutOne() {
+        openJobSession(1_000);
+        SessionId started = openJobSession(2_000);
+        queue.applyCommand(new Command.ClaimSession(started, CLAIM));
+        queue.submitChange("a", "a");
+
+        assertThat(queue.fundPath("a").session()).isEqualTo(started);
+    }
+
     private SessionId openJobSession(long timeMs) {
         SessionId session = SessionId.forJob(timeMs, "job-" + timeMs);
         queue.applyCommand(new Command.OpenSession(session, session.getJobWorkerName(), 1));

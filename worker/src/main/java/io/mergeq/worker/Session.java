@@ -45,6 +45,10 @@ final class Session {
         return id;
     }
 
+    boolean wasGranted() {
+        return lease.wasGranted();
+    }
+
     void sendHeartbeat(String workerName, int slotCount, List<String> labels) {
         checkLease();
         if (!ending) {

@@ -9,6 +9,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A worker's decision logic: it keeps one session open, replaces it when it ends, and asks the cluster to close ended
@@ -16,6 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Worker {
     static final long HEARTBEAT_INTERVAL_MS = 500;
+
+    /** A partition can end one session before its first lease. More in a row mean that the leader refuses this worker. */
+    private static final int MAX_REFUSAL_COUNT = 2;
+
+    private static final long REFUSAL_BACKOFF_MS = 30_000;
+    private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
 
     private final String name;
     private final int slotCount;
@@ -25,6 +33,8 @@ public final class Worker {
     private final Set<SessionId> unclosedSessions = new LinkedHashSet<>();
     private final CompletableFuture<Void> shutdown = new CompletableFuture<>();
     private @Nullable Session session;
+    private int refusalCount;
+    private long resumeAtMs = Long.MIN_VALUE;
     private boolean shuttingDown;
     private boolean replacesSessions = true;
 
@@ -90,7 +100,7 @@ public final class Worker {
 
     private void sendHeartbeat() {
         unclosedSessions.forEach(id -> connection.sendMessage(new WorkerMessage.CloseSession(id, shuttingDown)));
-        if (session != null) {
+        if (session != null && environment.loop().getNowMs() >= resumeAtMs) {
             session.sendHeartbeat(name, slotCount, labels);
         }
     }
@@ -112,6 +122,11 @@ public final class Worker {
 
     private void handleSessionEnd() {
         unclosedSessions.add(Objects.requireNonNull(session).getId());
+        refusalCount = session.wasGranted() || shuttingDown ? 0 : refusalCount + 1;
+        if (refusalCount > MAX_REFUSAL_COUNT) {
+            LOGGER.error("The cluster refuses this worker, as it does while another one has the name {}; give each its own with --name. Retrying in {} s", name, REFUSAL_BACKOFF_MS / 1_000);
+            resumeAtMs = environment.loop().getNowMs() + REFUSAL_BACKOFF_MS;
+        }
         session = replacesSessions && !shuttingDown ? createSession() : null;
         sendHeartbeat();
     }

@@ -129,7 +129,7 @@ public final class JobScheduler implements AutoCloseable {
             }
         }
         return Maps.toMap(
-                byPrefix.values(), platform -> JobSessions.readQueue(queue, platform.namePrefix, platform.labels));
+                byPrefix.values(), platform -> JobSessions.readQueue(queue, platform.namePrefix));
     }
 
     private void updatePlatform(Platform platform, JobSessions sessions) {

@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.jobs;
 
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import io.mergeq.config.Labels;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -24,7 +27,7 @@ import java.util.Set;
  * @param waitingBuilds the builds of unclaimed sessions, oldest first
  * @param claimedSessions the sessions whose job has started
  * @param hasActiveWorker whether a permanent worker, a started job or another platform accepts builds
- * @param freeWorkerSlotCount the free slots of permanent workers that accept this platform's builds
+ * @param movableBuilds the waiting builds for which a permanent worker or a started job has a free slot
  * @param unlabeledSessions the unclaimed sessions that were opened before the queue stored labels
  */
 record JobSessions(
@@ -34,7 +37,7 @@ record JobSessions(
         List<WaitingBuild> waitingBuilds,
         Set<SessionId> claimedSessions,
         boolean hasActiveWorker,
-        int freeWorkerSlotCount,
+        Set<BuildId> movableBuilds,
         List<SessionId> unlabeledSessions) {
     record WaitingBuild(SessionId session, BuildId id, boolean cancelling) {}
 
@@ -50,7 +53,7 @@ record JobSessions(
                 : "";
     }
 
-    static JobSessions readQueue(QueueView queue, String namePrefix, List<String> labels) {
+    static JobSessions readQueue(QueueView queue, String namePrefix) {
         SlotLedger ledger = queue.getLedger();
         Set<String> workerNames = new HashSet<>();
         List<SessionId> idleSessions = new ArrayList<>();
@@ -86,12 +89,27 @@ record JobSessions(
                 ledger.streamActiveSessions()
                         .anyMatch(session -> !session.isUnclaimed()
                                 || !findNamePrefix(session).equals(namePrefix)),
-                ledger.streamActiveSessions()
-                        .filter(session -> !session.id().isJobSession())
-                        .filter(session -> ledger.getJobs().getRequiredJobs().stream()
-                                .allMatch(job -> !job.acceptsWorker(labels) || ledger.acceptsJob(session, job.name())))
-                        .mapToInt(ledger::countFreeSlots)
-                        .sum(),
+                findMovableBuilds(ledger, waitingBuilds),
                 unlabeledSessions);
+    }
+
+    private static Set<BuildId> findMovableBuilds(SlotLedger ledger, List<WaitingBuild> waitingBuilds) {
+        Multiset<WorkerSession> freeSlots = LinkedHashMultiset.create();
+        ledger.streamActiveSessions()
+                .filter(session -> !session.isUnclaimed())
+                .forEach(session -> freeSlots.add(session, Math.max(0, ledger.countFreeSlots(session))));
+        Set<BuildId> movableBuilds = new HashSet<>();
+        for (WaitingBuild waiting : waitingBuilds) {
+            // A job session has one slot.
+            String job = ledger.getSessionBuilds(waiting.session()).get(0).getSpec().job();
+            Optional<WorkerSession> destination = freeSlots.elementSet().stream()
+                    .filter(session -> ledger.acceptsJob(session, job))
+                    .findFirst();
+            if (destination.isPresent()) {
+                freeSlots.remove(destination.get());
+                movableBuilds.add(waiting.id());
+            }
+        }
+        return movableBuilds;
     }
 }

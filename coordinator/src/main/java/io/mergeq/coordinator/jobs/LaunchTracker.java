@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 final class LaunchTracker {
     private static final Logger LOGGER = LoggerFactory.getLogger(LaunchTracker.class);
 
-    /** The start timeout divided by this is how long a build waits for its job while a permanent worker is idle. */
+    /** The start timeout divided by this is how long a build waits for its job while a worker or another job is idle. */
     private static final int TIMEOUT_PER_SHORT_WAIT = 10;
 
     private final Launcher launcher;
@@ -148,14 +148,14 @@ final class LaunchTracker {
         return launchedSessions.contains(session);
     }
 
-    /** The ledger prefers a permanent worker when such a build is funded again. Its job can run another build. */
+    /** The ledger prefers a permanent worker or a started job when such a build is funded again. Its job can run another build. */
     private List<Command> moveBuildsToWorkers(JobSessions sessions, long nowMs) {
         List<BuildId> builds = Lists.transform(sessions.waitingBuilds(), JobSessions.WaitingBuild::id);
         firstSeenAtMs.keySet().retainAll(Set.copyOf(builds));
         builds.forEach(build -> firstSeenAtMs.putIfAbsent(build, nowMs));
         return builds.stream()
                 .filter(build -> nowMs - firstSeenAtMs.getOrDefault(build, nowMs) >= getShortWaitMs())
-                .limit(sessions.freeWorkerSlotCount())
+                .filter(sessions.movableBuilds()::contains)
                 .<Command>map(Command.PreemptBuild::new)
                 .toList();
     }

@@ -3,6 +3,7 @@ package io.mergeq.coordinator.lease;
 import io.mergeq.coordinator.ControlSettings;
 import io.mergeq.coordinator.clock.QueueClock;
 import io.mergeq.coordinator.routing.CommandExecutor;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.SessionId;
@@ -20,11 +21,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Grants leases, and suspects and expires silent sessions, for one leader term.
@@ -32,12 +35,16 @@ import org.slf4j.LoggerFactory;
  * <p>Silence is counted in ticks, which are at least {@link #TICK_MS} apart. A tick counts only if a quorum has confirmed
  * the leader since the last counted one, so neither a pause of the leader nor a loss of quorum counts against a worker.
  * A suspected session also expires by its {@linkplain SuspicionTimers timer}, which may have started in an earlier term.
+ * A restart loses those timers, so a new leader also logs the silence that it measures, and its successor continues from that.
  */
 public final class LeaseManager {
     public static final long TICK_MS = 250;
 
     /** Twice the workers' heartbeat interval: a worker that is alive renews again within this time. */
     private static final long MAX_RENEWAL_GAP_MS = 1_000;
+
+    /** Silence is logged this many times per suspicion timeout. */
+    private static final int RECORDS_PER_SUSPICION_TIMEOUT = 4;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaseManager.class);
 
@@ -47,6 +54,7 @@ public final class LeaseManager {
     private final SlotLedger ledger;
     private final Supplier<CompletableFuture<Void>> leadershipCheck;
     private final ToLongFunction<WorkerSession> suspectedDurationMs;
+    private final IntSupplier rulesVersion;
     private final CommandExecutor commands;
     /** The tick of each session's last renewal. A session leaves this map when its expiry is decided. */
     private final Map<SessionId, Long> renewalTicks = new LinkedHashMap<>();
@@ -54,9 +62,19 @@ public final class LeaseManager {
     /** The queue's time at each open session's last renewal in this term. */
     private final Map<SessionId, Long> renewalTimesMs = new HashMap<>();
 
+    /** The logged silence of each session that, in this term, has neither renewed nor changed its suspicion. */
+    private final Map<SessionId, Long> inheritedSilenceMs = new HashMap<>();
+
+    /** The sessions that were opened in this term and have no lease yet. */
+    private final Set<SessionId> openingSessions = new HashSet<>();
+
     private final Set<SessionId> expiredSessions = new LinkedHashSet<>();
     private final Set<SessionId> sessionsWithProposal = new HashSet<>();
     private final DuplicateNameDetector duplicateNames = new DuplicateNameDetector();
+
+    /** The only session that is renewed for each name that several running workers have. */
+    private final Map<String, SessionId> ownersByName = new HashMap<>();
+
     private long tickCount;
     private boolean leadershipConfirmed;
 
@@ -68,6 +86,7 @@ public final class LeaseManager {
             SlotLedger ledger,
             Supplier<CompletableFuture<Void>> leadershipCheck,
             ToLongFunction<WorkerSession> suspectedDurationMs,
+            IntSupplier rulesVersion,
             CommandExecutor commands) {
         this.loop = loop;
         this.clock = clock;
@@ -75,17 +94,25 @@ public final class LeaseManager {
         this.ledger = ledger;
         this.leadershipCheck = leadershipCheck;
         this.suspectedDurationMs = suspectedDurationMs;
+        this.rulesVersion = rulesVersion;
         this.commands = commands;
         ledger.getSessions().forEach(session -> renewalTicks.put(session.id(), 0L));
+        ledger.getSessions().stream().filter(session -> !session.isUnclaimed()).forEach(session -> inheritedSilenceMs.put(session.id(), session.silentMs()));
     }
 
     public void observeEvent(QueueEvent event) {
         if (event instanceof QueueEvent.SessionOpened opened) {
             renewalTicks.put(opened.session().id(), tickCount);
+            openingSessions.add(opened.session().id());
+        } else if (event instanceof QueueEvent.SessionSuspicionChanged changed) {
+            inheritedSilenceMs.remove(changed.session().id());
         } else if (event instanceof QueueEvent.SessionClosed closed) {
+            inheritedSilenceMs.remove(closed.session().id());
+            openingSessions.remove(closed.session().id());
             renewalTicks.remove(closed.session().id());
             renewalTimesMs.remove(closed.session().id());
             expiredSessions.remove(closed.session().id());
+            ownersByName.remove(closed.session().workerName(), closed.session().id());
             duplicateNames.recordClosing(closed.session());
         }
     }
@@ -96,16 +123,26 @@ public final class LeaseManager {
      */
     public CompletableFuture<RenewalResult> grantLeases(List<SessionId> sessions) {
         List<CompletableFuture<?>> commits = new ArrayList<>();
+        Set<SessionId> refusedSessions = new HashSet<>();
         for (SessionId id : sessions) {
-            if (renewalTicks.replace(id, tickCount) == null) {
+            if (!renewalTicks.containsKey(id)) {
                 continue;
             }
+            if (isDuplicate(getSession(id))) {
+                refusedSessions.add(id);
+                // A session with a lease stays open until its worker has stopped its builds.
+                if (openingSessions.contains(id)) {
+                    expireSession(id);
+                }
+                continue;
+            }
+            renewalTicks.put(id, tickCount);
+            inheritedSilenceMs.remove(id);
+            openingSessions.remove(id);
             renewalTimesMs.put(id, clock.getNowMs());
             WorkerSession session = getSession(id);
             if (duplicateNames.recordRenewal(session)) {
-                LOGGER.warn(
-                        "Several running workers have the name {}; give each its own with --name",
-                        session.workerName());
+                reserveName(session.workerName());
             }
             if (session.suspected()) {
                 LOGGER.info("Ending the suspicion of session {}", id);
@@ -114,7 +151,7 @@ public final class LeaseManager {
         }
         return CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new))
                 .thenApply(unused -> new RenewalResult(sessions.stream()
-                        .filter(id -> !renewalTicks.containsKey(id))
+                        .filter(id -> !renewalTicks.containsKey(id) || refusedSessions.contains(id))
                         .collect(Collectors.toSet())));
     }
 
@@ -142,18 +179,56 @@ public final class LeaseManager {
             }
             // The renewal may have arrived just before the tick that followed it.
             long silenceMs = (tickCount - entry.getValue() - 1) * TICK_MS;
-            long leaseAgeMs = Math.max(silenceMs, suspectedDurationMs.applyAsLong(getSession(id)));
+            // A new epoch resets the logged value.
+            long totalSilenceMs = silenceMs + Math.min(inheritedSilenceMs.getOrDefault(id, 0L), getSession(id).silentMs());
+            long timerMs = suspectedDurationMs.applyAsLong(getSession(id));
+            // Only a suspicion proves that no earlier leader has renewed the session since it logged the silence.
+            long leaseAgeMs = Math.max(getSession(id).suspected() ? totalSilenceMs : silenceMs, timerMs);
             if (leaseAgeMs >= getSession(id).leaseMs() + settings.leaseMarginMs()) {
                 expiredSessions.add(id);
-            } else if (silenceMs >= settings.suspicionTimeoutMs()
+            } else if (totalSilenceMs >= settings.suspicionTimeoutMs()
                     && !getSession(id).suspected()) {
                 proposeCommand(id, new Command.SetSessionSuspected(id, true));
+            } else {
+                // Without an inherited value, the count of ticks may have begun before the suspicion.
+                boolean countsTicks = inheritedSilenceMs.containsKey(id) || !getSession(id).suspected();
+                recordSilence(getSession(id), Math.max(countsTicks ? totalSilenceMs : 0, timerMs));
             }
         }
-        for (SessionId id : expiredSessions) {
-            renewalTicks.remove(id);
-            proposeCommand(id, createCloseCommand(id));
+        List.copyOf(expiredSessions).forEach(this::expireSession);
+    }
+
+    private void expireSession(SessionId id) {
+        expiredSessions.add(id);
+        renewalTicks.remove(id);
+        proposeCommand(id, createCloseCommand(id));
+    }
+
+    /** Logs silence only early in a term, because a leader that outlasts a lease expires every session that it inherits. */
+    private void recordSilence(WorkerSession session, long silentMs) {
+        boolean hasGrown = tickCount * TICK_MS < session.leaseMs() + settings.leaseMarginMs()
+                && silentMs - session.silentMs() >= Math.max(MAX_RENEWAL_GAP_MS, settings.suspicionTimeoutMs() / RECORDS_PER_SUSPICION_TIMEOUT);
+        boolean hasRenewed = !session.suspected() && !inheritedSilenceMs.containsKey(session.id()) && Math.max(0, silentMs) < session.silentMs();
+        if ((hasGrown || hasRenewed) && rulesVersion.getAsInt() >= RulesVersion.V4) {
+            proposeCommand(session.id(), new Command.RecordSilence(session.id(), session.suspected(), hasGrown ? silentMs : 0));
         }
+    }
+
+    /** Returns whether another running worker has had the name of {@code session} first. */
+    private boolean isDuplicate(WorkerSession session) {
+        SessionId owner = ownersByName.get(session.workerName());
+        return owner != null && !owner.equals(session.id()) && !getSession(owner).suspected();
+    }
+
+    /** Reserves {@code workerName} for its oldest session that is being renewed. */
+    private void reserveName(String workerName) {
+        LOGGER.warn("Several running workers have the name {}, so all but the first are refused; give each its own with --name", workerName);
+        renewalTicks.entrySet().stream()
+                .filter(entry -> (tickCount - entry.getValue()) * TICK_MS <= MAX_RENEWAL_GAP_MS)
+                .map(Map.Entry::getKey)
+                .filter(id -> getSession(id).workerName().equals(workerName))
+                .findFirst()
+                .ifPresent(id -> ownersByName.put(workerName, id));
     }
 
     private WorkerSession getSession(SessionId id) {
@@ -163,7 +238,7 @@ public final class LeaseManager {
     /** Proposes one command per session at a time. A later tick repeats one that is skipped or fails. */
     private void proposeCommand(SessionId id, Command command) {
         if (sessionsWithProposal.add(id)) {
-            LOGGER.info("Proposing {}", command);
+            LOGGER.atLevel(command instanceof Command.RecordSilence ? Level.DEBUG : Level.INFO).log("Proposing {}", command);
             loop.handleCompletion(
                     commands.executeCommand(command),
                     rejection -> sessionsWithProposal.remove(id),

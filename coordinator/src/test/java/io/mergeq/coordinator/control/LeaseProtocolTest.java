@@ -47,6 +47,52 @@ class LeaseProtocolTest {
     }
 
     @Test
+    void repeatedRestartsDoNotPostponeTheExpiryWithoutBound() {
+        VirtualWorker silent = startLongBuild("a");
+        silent.lossProbability = 1;
+        long startMs = cluster.loop.getNowMs();
+
+        while (!cluster.getLedger().getChargedBuilds().isEmpty() && cluster.loop.getNowMs() - startMs < 300_000) {
+            cluster.restartNodes();
+            cluster.loop.advanceTime(6_000);
+        }
+
+        assertThat(cluster.loop.getNowMs() - startMs).isBetween(65_000L, 120_000L);
+        assertThat(silent.runningBuilds).isEmpty();
+    }
+
+    @Test
+    void briefSilencesAfterElectionsDoNotAddUpToASuspicion() {
+        VirtualWorker worker = startLongBuild("c");
+        for (String nodeId : List.of("b", "a", "b", "a", "b")) {
+            worker.lossProbability = 1;
+            cluster.consensus.electLeader(nodeId);
+            cluster.loop.advanceTime(4_000);
+            worker.lossProbability = 0;
+            cluster.loop.advanceTime(6_000);
+        }
+        cluster.loop.advanceTime(300_000);
+
+        assertThat(cluster.getFinalBuilds("long")).extracting(BuildRecord::result).containsExactly(BuildResult.PASSED);
+    }
+
+    @Test
+    void secondWorkerWithTheSameNameGetsBuildsOnlyAfterTheFirstHasStopped() {
+        VirtualWorker first = startLongBuild("a");
+        VirtualWorker second = cluster.addWorker("worker", 1);
+        cluster.loop.advanceTime(10_000);
+        cluster.submitChange("other", "other", 1_000);
+        cluster.loop.advanceTime(100_000);
+
+        assertThat(first.runningBuilds).hasSize(1);
+        assertThat(second.runningBuilds).isEmpty();
+        assertThat(cluster.getLedger().getSessions()).hasSize(1);
+        first.worker.requestShutdown();
+        cluster.loop.advanceTime(40_000);
+        assertThat(second.runningBuilds).hasSize(1);
+    }
+
+    @Test
     void suspectedSessionIsRenewedOnlyAfterTheEndOfItsSuspicionCommits() {
         startLongBuild("a").lossProbability = 1;
         cluster.loop.advanceTime(15_000);

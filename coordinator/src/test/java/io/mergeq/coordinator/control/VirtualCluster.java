@@ -43,6 +43,7 @@ final class VirtualCluster {
     final Map<String, Controller> controllers = new HashMap<>();
     final Set<BuildId> startedBuilds = new HashSet<>();
     final Set<BuildId> discardedBuilds = new HashSet<>();
+    final Map<String, Integer> sessionCounts = new HashMap<>();
     final Random random;
     final Map<String, QueueStore> stores = new HashMap<>();
 
@@ -62,6 +63,13 @@ final class VirtualCluster {
         consensus.recoverFromEntries(entryCount);
         stores.clear();
         startNodes(Instant.parse("2030-01-01T00:00:00Z").plusMillis(loop.getNowMs()), (peerId, service) -> service);
+    }
+
+    /** Replaces every coordinator with one that replays the whole log. The workers keep running. */
+    void restartNodes() {
+        Set<BuildId> earlierBuilds = Set.copyOf(discardedBuilds);
+        recoverFromEntries(consensus.getEntryCount());
+        discardedBuilds.retainAll(earlierBuilds);
     }
 
     private void startNodes(Instant firstWallTime, BiFunction<String, PeerService, PeerService> peerDecorator) {

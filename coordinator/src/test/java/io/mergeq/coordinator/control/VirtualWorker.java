@@ -37,7 +37,6 @@ final class VirtualWorker implements CoordinatorTransport, ActivityRecorder {
     BuildRequest lastRequest;
 
     private final VirtualCluster cluster;
-    private int sessionCount;
 
     VirtualWorker(VirtualCluster cluster, String name, int slotCount) {
         this.cluster = cluster;
@@ -51,7 +50,7 @@ final class VirtualWorker implements CoordinatorTransport, ActivityRecorder {
                         this,
                         new SimulatedExecutor(cluster.loop),
                         this,
-                        () -> new SessionId(name + "/" + ++sessionCount)));
+                        () -> new SessionId(name + "/" + cluster.sessionCounts.merge(name, 1, Integer::sum))));
         cluster.loop.execute(() -> worker.start(List.of()));
     }
 

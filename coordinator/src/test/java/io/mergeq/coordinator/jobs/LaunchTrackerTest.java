@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LaunchTrackerTest {
@@ -59,7 +61,7 @@ class LaunchTrackerTest {
                 .containsExactly(new Command.FinishBuild(
                         new BuildId(1), new SessionId("a"), BuildReport.of(BuildResult.CANCELLED)));
         tracker.launchJobs(
-                new JobSessions(1, Set.of(), List.of(new SessionId("a")), List.of(), Set.of(), false, 0, List.of()));
+                new JobSessions(1, Set.of(), List.of(new SessionId("a")), List.of(), Set.of(), false, Set.of(), List.of()));
         runStep(2, createBuild("a", 2, false));
         assertThat(tickets).containsExactly("a");
     }
@@ -164,7 +166,7 @@ class LaunchTrackerTest {
                 List.of(builds),
                 claimedSessions,
                 hasActiveWorker,
-                freeWorkerSlotCount,
+                Stream.of(builds).map(JobSessions.WaitingBuild::id).limit(freeWorkerSlotCount).collect(Collectors.toSet()),
                 List.of());
     }
 

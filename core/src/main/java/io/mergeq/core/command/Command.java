@@ -262,6 +262,19 @@ public sealed interface Command {
         }
     }
 
+    /** Stores for later leaders how long a session has been silent. It has no effect unless {@code suspected} still holds. */
+    record RecordSilence(SessionId session, boolean suspected, long silentMs) implements Command {
+        @Override
+        public int getMinRulesVersion() {
+            return RulesVersion.V4;
+        }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
     /**
      * Closes a session whose builds have all stopped, by lease expiry or shutdown, and releases them as lost.
      *

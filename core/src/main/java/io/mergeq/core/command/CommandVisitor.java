@@ -36,6 +36,8 @@ public interface CommandVisitor<X extends Exception> {
 
     void visit(Command.SetSessionSuspected command) throws X;
 
+    void visit(Command.RecordSilence command) throws X;
+
     void visit(Command.CloseSession command) throws X;
 
     void visit(Command.ApplyControl command) throws X;

@@ -73,6 +73,10 @@ public final class SessionManager {
         // No cluster funds a build every millisecond on average, so no earlier epoch has reached this id.
         state.nextBuildId = Math.max(state.nextBuildId, state.timeMs);
         state.controls = state.controls.withNewEpoch(command.epoch(), state.timeMs);
+        // The lost entries may have ended a suspicion.
+        state.ledger
+                .getSessions()
+                .forEach(session -> state.ledger.putSession(session.withSilence(session.suspected(), 0)));
         SessionId placeholder = SessionId.PREVIOUS_EPOCH;
         if (state.ledger.findSession(placeholder) != null) {
             closeSession(new Command.CloseSession(placeholder));
@@ -87,7 +91,8 @@ public final class SessionManager {
         if (!session.isUnclaimed() && !command.claim().equals(session.claim())) {
             throw new CommandRejectedException(UNKNOWN_SESSION, "session " + session.id() + " already has a worker");
         }
-        WorkerSession claimed = session.withClaim(command.claim());
+        WorkerSession claimed =
+                session.withClaim(command.claim()).withPreference(state.rulesVersion >= RulesVersion.V4);
         state.ledger.putSession(claimed);
         state.ledger.getSessionBuilds(session.id()).forEach(build -> build.recordJob(claimed));
     }
@@ -97,20 +102,20 @@ public final class SessionManager {
         if (current.suspected() == suspected) {
             return;
         }
-        WorkerSession updated = new WorkerSession(
-                id,
-                current.workerName(),
-                current.slotCount(),
-                current.leaseMs(),
-                suspected,
-                current.claim(),
-                current.labels());
+        WorkerSession updated = current.withSilence(suspected, 0);
         state.ledger.putSession(updated);
         state.events.add(new QueueEvent.SessionSuspicionChanged(updated));
         if (suspected) {
             for (Build build : state.ledger.getSessionBuilds(id)) {
                 builds.requestCancel(build, CancelReason.SESSION_SUSPECTED);
             }
+        }
+    }
+
+    public void recordSilence(Command.RecordSilence command) throws CommandRejectedException {
+        WorkerSession session = requireSession(command.session());
+        if (session.suspected() == command.suspected()) {
+            state.ledger.putSession(session.withSilence(session.suspected(), command.silentMs()));
         }
     }
 

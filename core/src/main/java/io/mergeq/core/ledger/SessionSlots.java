@@ -8,6 +8,7 @@ import java.util.Set;
 final class SessionSlots {
     static final Comparator<SessionSlots> MOST_FREE_FIRST = Comparator.<SessionSlots>comparingInt(
                     slots -> -slots.getFreeCount())
+            .thenComparing(slots -> slots.session.id().isJobSession() && !slots.session.preferred())
             .thenComparing(slots -> slots.session.id().value());
 
     final Set<Build> builds = new LinkedHashSet<>();

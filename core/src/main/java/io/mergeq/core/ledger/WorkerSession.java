@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param suspected whether the leader found it silent; a suspected session gets no builds
  * @param claim the CI job that has claimed the session, if any
  * @param labels decide which {@link RequiredJob}s the session gets. Stored from rules version 3 on
+ * @param preferred whether the session gets builds before job sessions without this flag. From rules version 4 on, a claim sets it
+ * @param silentMs a lower bound on the time without a renewal since {@code suspected} last changed
  */
 public record WorkerSession(
         SessionId id,
@@ -18,9 +20,22 @@ public record WorkerSession(
         long leaseMs,
         boolean suspected,
         @Nullable JobClaim claim,
-        List<String> labels) {
+        List<String> labels,
+        boolean preferred,
+        long silentMs) {
     public WorkerSession {
         labels = List.copyOf(labels);
+    }
+
+    public WorkerSession(
+            SessionId id,
+            String workerName,
+            int slotCount,
+            long leaseMs,
+            boolean suspected,
+            @Nullable JobClaim claim,
+            List<String> labels) {
+        this(id, workerName, slotCount, leaseMs, suspected, claim, labels, false, 0);
     }
 
     public WorkerSession(SessionId id, String workerName, int slotCount, long leaseMs, boolean suspected) {
@@ -33,11 +48,20 @@ public record WorkerSession(
     }
 
     public WorkerSession withClaim(JobClaim newClaim) {
-        return new WorkerSession(id, workerName, slotCount, leaseMs, suspected, newClaim, labels);
+        return new WorkerSession(id, workerName, slotCount, leaseMs, suspected, newClaim, labels, preferred, silentMs);
+    }
+
+    WorkerSession withPreference(boolean isPreferred) {
+        return new WorkerSession(id, workerName, slotCount, leaseMs, suspected, claim, labels, isPreferred, silentMs);
+    }
+
+    WorkerSession withSilence(boolean isSuspected, long newSilentMs) {
+        return new WorkerSession(
+                id, workerName, slotCount, leaseMs, isSuspected, claim, labels, preferred, newSilentMs);
     }
 
     WorkerSession withLabels(List<String> newLabels) {
-        return new WorkerSession(id, workerName, slotCount, leaseMs, suspected, claim, newLabels);
+        return new WorkerSession(id, workerName, slotCount, leaseMs, suspected, claim, newLabels, preferred, silentMs);
     }
 
     /** Returns the key of a worker's health and quarantine, which are separate for each required job. */
