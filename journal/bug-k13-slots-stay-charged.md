@@ -8,7 +8,7 @@
 in the first 65 s of its term, so a stable cluster writes nothing. Every leader that lasts a few seconds therefore makes progress.
 
 P3 holds because expiry uses the inherited value only while the suspicion stands. No lease is granted during a suspicion, its end resets the value, and each part was measured on
-a monotonic clock before the next leader's term began. Silence before a suspicion only brings the suspicion forward. A new epoch resets the value, because lost entries may have ended the suspicion.
+a monotonic clock before the next leader's term began. Silence before a suspicion only brings the suspicion forward. A recovery closes every session, so lost entries do not matter.
 The Spin model does not cover this path.
 
 **Tests.** `LeaseProtocolTest.repeatedRestartsDoNotPostponeTheExpiryWithoutBound` restarts all coordinators every 6 s in virtual time, and

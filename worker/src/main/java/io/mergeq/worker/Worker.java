@@ -124,7 +124,10 @@ public final class Worker {
         unclosedSessions.add(Objects.requireNonNull(session).getId());
         refusalCount = session.wasGranted() || shuttingDown ? 0 : refusalCount + 1;
         if (refusalCount > MAX_REFUSAL_COUNT) {
-            LOGGER.error("The cluster refuses this worker, as it does while another one has the name {}; give each its own with --name. Retrying in {} s", name, REFUSAL_BACKOFF_MS / 1_000);
+            LOGGER.error(
+                    "The cluster refuses this worker, as it does while another one has the name {}; give each its own with --name. Retrying in {} s",
+                    name,
+                    REFUSAL_BACKOFF_MS / 1_000);
             resumeAtMs = environment.loop().getNowMs() + REFUSAL_BACKOFF_MS;
         }
         session = replacesSessions && !shuttingDown ? createSession() : null;

@@ -17,6 +17,10 @@ final class ScriptEditor {
     private final Map<Integer, String> suffixesByOffset = new HashMap<>();
     private final String text;
     private final Functions functions;
+
+    /** Whether the script has a {@code wait} or a {@code kill}. Without one, its jobs are taken for servers. */
+    private final boolean endsJobs;
+
     private int insertedLength;
 
     /**
@@ -29,13 +33,14 @@ final class ScriptEditor {
         static final Context DEFAULT = new Context(false, true, false);
     }
 
-    private ScriptEditor(String text, Functions functions) {
+    private ScriptEditor(String text, Functions functions, boolean endsJobs) {
         this.text = text;
         this.functions = functions;
+        this.endsJobs = endsJobs;
     }
 
-    static String editScript(String text, List<Statement> statements, Functions functions) {
-        ScriptEditor editor = new ScriptEditor(text, functions);
+    static String editScript(String text, List<Statement> statements, Functions functions, boolean endsJobs) {
+        ScriptEditor editor = new ScriptEditor(text, functions, endsJobs);
         editor.editBlock(statements, Context.DEFAULT);
         StringBuilder result = new StringBuilder(Prelude.TEXT);
         for (int offset = 0; offset < text.length(); offset++) {
@@ -83,7 +88,7 @@ final class ScriptEditor {
                     || functions.runsShellCode(pipelines.get(0).getLastCommand())) {
                 wrapRange(start, end, " ( ", " )");
             }
-            String registration = statement.ignoresFailure() ? " mergeq_add_job ignored; " : " mergeq_add_job ''; ";
+            String registration = statement.ignoresFailure() || !endsJobs ? " mergeq_add_job ignored; " : " mergeq_add_job ''; ";
             wrapRange(statement.end(), statement.end(), "", registration);
         }
     }
@@ -129,7 +134,7 @@ final class ScriptEditor {
         if (script.startsShell() && (script.kind() != NestedScript.Kind.BASH || script.isPortable())) {
             return;
         }
-        ScriptEditor editor = new ScriptEditor(script.text(), functions);
+        ScriptEditor editor = new ScriptEditor(script.text(), functions, endsJobs);
         editor.editBlock(script.statements(), script.kind() == NestedScript.Kind.EVAL ? context : Context.DEFAULT);
         script.shell().ifPresent(shell -> {
             editor.wrapRange(0, 0, "set -o posix; " + Prelude.TEXT, "");

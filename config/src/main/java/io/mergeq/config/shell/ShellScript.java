@@ -24,13 +24,33 @@ public final class ShellScript {
 
     /** Throws an {@link IllegalArgumentException} with the line and the fix if {@code command} is invalid or ambiguous. */
     public static String createScript(String command) {
+        return createScript(command, /* refusesAmbiguity= */ true);
+    }
+
+    /**
+     * Returns a script for a job that an earlier release may have accepted. If this release refuses {@code command}, the
+     * script may miss a failure, but it lets the change that repairs the job be built.
+     */
+    public static String createJobScript(String command) {
+        try {
+            return createScript(command, /* refusesAmbiguity= */ false);
+        } catch (IllegalArgumentException e) {
+            return "set -e -o pipefail; " + normalizeLines(command);
+        }
+    }
+
+    private static String normalizeLines(String command) {
+        return command.lines().collect(Collectors.joining("\n", "", "\n"));
+    }
+
+    private static String createScript(String command, boolean refusesAmbiguity) {
         if (command.length() > MAX_COMMAND_LENGTH) {
             throw createSizeError();
         }
         if (command.indexOf(Word.EXPANSION) >= 0) {
             throw new IllegalArgumentException("must not contain the character U+0000");
         }
-        String text = command.lines().collect(Collectors.joining("\n", "", "\n"));
+        String text = normalizeLines(command);
         List<Statement> statements = ShellParser.parseScript(text);
         if (statements.isEmpty()) {
             throw new IllegalArgumentException("must contain a command, not only comments");
@@ -44,10 +64,12 @@ public final class ShellScript {
         }
         Functions functions = new Functions(definitions);
         boolean endsJobs = commands.stream().anyMatch(candidate -> candidate.hasName("wait", "kill"));
+if (refusesAmbiguity) {
         new AmbiguityCheck(
                         text, functions, endsJobs, (offset, problem) -> ShellScanner.createError(text, offset, problem))
                 .checkScript(statements);
-        String script = ScriptEditor.editScript(text, statements, functions);
+}
+        String script = ScriptEditor.editScript(text, statements, functions, endsJobs);
         checkScriptSize(script.getBytes(UTF_8).length);
         return script;
     }

@@ -240,6 +240,12 @@ class ShellScriptTest {
         assertThatIllegalArgumentException().isThrownBy(() -> ShellScript.createScript(command));
     }
 
+    @ParameterizedTest
+    @CsvSource({"sleep 100 & true, 0", "sleep 100 & false && true; true, 1", "echo $((true) | cat); false; true, 1"})
+    void runsRefusedJobOfAnEarlierRelease(String command, int expectedStatus) throws Exception {
+        assertThat(new ProcessBuilder("bash", "--posix", "-c", ShellScript.createJobScript(command)).start().waitFor()).isEqualTo(expectedStatus);
+    }
+
     @Test
     void keepsLineNumbers() throws Exception {
         Process process = new ProcessBuilder(

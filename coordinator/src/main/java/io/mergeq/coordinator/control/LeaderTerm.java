@@ -73,7 +73,7 @@ final class LeaderTerm {
                 queue.getLedger(),
                 () -> log.confirmLeadership(term),
                 session -> replica.getSuspicionTimers().getSuspectedDurationMs(session, term),
- replica::getRulesVersion,
+                replica::getRulesVersion,
                 commands);
     }
 

@@ -128,8 +128,7 @@ public final class JobScheduler implements AutoCloseable {
                         prefix -> new Platform(prefix, List.of(), Optional.empty()));
             }
         }
-        return Maps.toMap(
-                byPrefix.values(), platform -> JobSessions.readQueue(queue, platform.namePrefix));
+        return Maps.toMap(byPrefix.values(), platform -> JobSessions.readQueue(queue, platform.namePrefix));
     }
 
     private void updatePlatform(Platform platform, JobSessions sessions) {

@@ -101,7 +101,8 @@ record JobSessions(
         Set<BuildId> movableBuilds = new HashSet<>();
         for (WaitingBuild waiting : waitingBuilds) {
             // A job session has one slot.
-            String job = ledger.getSessionBuilds(waiting.session()).get(0).getSpec().job();
+            String job =
+                    ledger.getSessionBuilds(waiting.session()).get(0).getSpec().job();
             Optional<WorkerSession> destination = freeSlots.elementSet().stream()
                     .filter(session -> ledger.acceptsJob(session, job))
                     .findFirst();

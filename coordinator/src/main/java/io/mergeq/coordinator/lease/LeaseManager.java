@@ -97,7 +97,9 @@ public final class LeaseManager {
         this.rulesVersion = rulesVersion;
         this.commands = commands;
         ledger.getSessions().forEach(session -> renewalTicks.put(session.id(), 0L));
-        ledger.getSessions().stream().filter(session -> !session.isUnclaimed()).forEach(session -> inheritedSilenceMs.put(session.id(), session.silentMs()));
+        ledger.getSessions().stream()
+                .filter(session -> !session.isUnclaimed())
+                .forEach(session -> inheritedSilenceMs.put(session.id(), session.silentMs()));
     }
 
     public void observeEvent(QueueEvent event) {
@@ -179,8 +181,7 @@ public final class LeaseManager {
             }
             // The renewal may have arrived just before the tick that followed it.
             long silenceMs = (tickCount - entry.getValue() - 1) * TICK_MS;
-            // A new epoch resets the logged value.
-            long totalSilenceMs = silenceMs + Math.min(inheritedSilenceMs.getOrDefault(id, 0L), getSession(id).silentMs());
+            long totalSilenceMs = silenceMs + inheritedSilenceMs.getOrDefault(id, 0L);
             long timerMs = suspectedDurationMs.applyAsLong(getSession(id));
             // Only a suspicion proves that no earlier leader has renewed the session since it logged the silence.
             long leaseAgeMs = Math.max(getSession(id).suspected() ? totalSilenceMs : silenceMs, timerMs);
@@ -191,7 +192,8 @@ public final class LeaseManager {
                 proposeCommand(id, new Command.SetSessionSuspected(id, true));
             } else {
                 // Without an inherited value, the count of ticks may have begun before the suspicion.
-                boolean countsTicks = inheritedSilenceMs.containsKey(id) || !getSession(id).suspected();
+                boolean countsTicks =
+                        inheritedSilenceMs.containsKey(id) || !getSession(id).suspected();
                 recordSilence(getSession(id), Math.max(countsTicks ? totalSilenceMs : 0, timerMs));
             }
         }
@@ -207,22 +209,31 @@ public final class LeaseManager {
     /** Logs silence only early in a term, because a leader that outlasts a lease expires every session that it inherits. */
     private void recordSilence(WorkerSession session, long silentMs) {
         boolean hasGrown = tickCount * TICK_MS < session.leaseMs() + settings.leaseMarginMs()
-                && silentMs - session.silentMs() >= Math.max(MAX_RENEWAL_GAP_MS, settings.suspicionTimeoutMs() / RECORDS_PER_SUSPICION_TIMEOUT);
-        boolean hasRenewed = !session.suspected() && !inheritedSilenceMs.containsKey(session.id()) && Math.max(0, silentMs) < session.silentMs();
+                && silentMs - session.silentMs()
+                        >= Math.max(MAX_RENEWAL_GAP_MS, settings.suspicionTimeoutMs() / RECORDS_PER_SUSPICION_TIMEOUT);
+        boolean hasRenewed = !session.suspected()
+                && !inheritedSilenceMs.containsKey(session.id())
+                && Math.max(0, silentMs) < session.silentMs();
         if ((hasGrown || hasRenewed) && rulesVersion.getAsInt() >= RulesVersion.V4) {
-            proposeCommand(session.id(), new Command.RecordSilence(session.id(), session.suspected(), hasGrown ? silentMs : 0));
+            proposeCommand(
+                    session.id(),
+                    new Command.RecordSilence(session.id(), session.suspected(), hasGrown ? silentMs : 0));
         }
     }
 
     /** Returns whether another running worker has had the name of {@code session} first. */
     private boolean isDuplicate(WorkerSession session) {
         SessionId owner = ownersByName.get(session.workerName());
-        return owner != null && !owner.equals(session.id()) && !getSession(owner).suspected();
+        return owner != null
+                && !owner.equals(session.id())
+                && !getSession(owner).suspected();
     }
 
     /** Reserves {@code workerName} for its oldest session that is being renewed. */
     private void reserveName(String workerName) {
-        LOGGER.warn("Several running workers have the name {}, so all but the first are refused; give each its own with --name", workerName);
+        LOGGER.warn(
+                "Several running workers have the name {}, so all but the first are refused; give each its own with --name",
+                workerName);
         renewalTicks.entrySet().stream()
                 .filter(entry -> (tickCount - entry.getValue()) * TICK_MS <= MAX_RENEWAL_GAP_MS)
                 .map(Map.Entry::getKey)
@@ -238,7 +249,8 @@ public final class LeaseManager {
     /** Proposes one command per session at a time. A later tick repeats one that is skipped or fails. */
     private void proposeCommand(SessionId id, Command command) {
         if (sessionsWithProposal.add(id)) {
-            LOGGER.atLevel(command instanceof Command.RecordSilence ? Level.DEBUG : Level.INFO).log("Proposing {}", command);
+            LOGGER.atLevel(command instanceof Command.RecordSilence ? Level.DEBUG : Level.INFO)
+                    .log("Proposing {}", command);
             loop.handleCompletion(
                     commands.executeCommand(command),
                     rejection -> sessionsWithProposal.remove(id),

@@ -67,12 +67,17 @@ final class FakeConsensus {
 
     /** Cuts off every node for good, and keeps only the first {@code entryCount} entries for the nodes that are added next. */
     void recoverFromEntries(int entryCount) {
+        entries.subList(entryCount, entries.size()).clear();
+        epoch++;
+        removeNodes();
+    }
+
+    /** Cuts off every node for good. The nodes that are added next replay the log. */
+    void removeNodes() {
         nodes.values().forEach(node -> node.replica.setLeaderTerm(null));
         nodes.clear();
-        entries.subList(entryCount, entries.size()).clear();
         entries.replaceAll(stored -> new StoredEntry("", stored.entry()));
         leaderId = null;
-        epoch++;
     }
 
     int getEntryCount() {

@@ -73,7 +73,9 @@ class LeaseProtocolTest {
         }
         cluster.loop.advanceTime(300_000);
 
-        assertThat(cluster.getFinalBuilds("long")).extracting(BuildRecord::result).containsExactly(BuildResult.PASSED);
+        assertThat(cluster.getFinalBuilds("long"))
+                .extracting(BuildRecord::result)
+                .containsExactly(BuildResult.PASSED);
     }
 
     @Test

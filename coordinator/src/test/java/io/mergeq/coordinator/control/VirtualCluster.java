@@ -61,15 +61,14 @@ final class VirtualCluster {
     void recoverFromEntries(int entryCount) {
         discardedBuilds.addAll(startedBuilds);
         consensus.recoverFromEntries(entryCount);
-        stores.clear();
-        startNodes(Instant.parse("2030-01-01T00:00:00Z").plusMillis(loop.getNowMs()), (peerId, service) -> service);
+        restartNodes();
     }
 
-    /** Replaces every coordinator with one that replays the whole log. The workers keep running. */
+    /** Replaces every coordinator with one that replays the log. The workers keep running. */
     void restartNodes() {
-        Set<BuildId> earlierBuilds = Set.copyOf(discardedBuilds);
-        recoverFromEntries(consensus.getEntryCount());
-        discardedBuilds.retainAll(earlierBuilds);
+        consensus.removeNodes();
+        stores.clear();
+        startNodes(Instant.parse("2030-01-01T00:00:00Z").plusMillis(loop.getNowMs()), (peerId, service) -> service);
     }
 
     private void startNodes(Instant firstWallTime, BiFunction<String, PeerService, PeerService> peerDecorator) {

@@ -7,7 +7,6 @@ import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
-import io.mergeq.protocol.storage.CommandBatch;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.JobClaim;
@@ -15,6 +14,7 @@ import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.Submission;
+import io.mergeq.protocol.storage.CommandBatch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -28,16 +28,19 @@ class JobSessionsTest {
             ChangeSpec spec = new ChangeSpec(new ChangeId(name), "author", "", List.of(name), 1, null);
             applyCommands(
                     new Command.OpenSession(SessionId.forJob(0, name), name, 1),
-                    new Command.SubmitChange(new Submission(spec, SimulationPayloads.toPayload(SimulationSpec.of(1, 0, List.of())), "author", name)),
+                    new Command.SubmitChange(new Submission(
+                            spec, SimulationPayloads.toPayload(SimulationSpec.of(1, 0, List.of())), "author", name)),
                     new Command.FundBuild(spec.id(), BuildKind.SPECULATIVE, List.of()));
         }
         SessionId idleSession = SessionId.forJob(0, "job-3");
         applyCommands(new Command.OpenSession(idleSession, "job-3", 1));
-        assertThat(JobSessions.readQueue(store.getView(), "job-").movableBuilds()).isEmpty();
+        assertThat(JobSessions.readQueue(store.getView(), "job-").movableBuilds())
+                .isEmpty();
 
         applyCommands(new Command.ClaimSession(idleSession, new JobClaim("claim", null)));
 
-        assertThat(JobSessions.readQueue(store.getView(), "job-").movableBuilds()).containsExactly(new BuildId(1));
+        assertThat(JobSessions.readQueue(store.getView(), "job-").movableBuilds())
+                .containsExactly(new BuildId(1));
     }
 
     private void applyCommands(Command... commands) {

@@ -60,8 +60,8 @@ class LaunchTrackerTest {
         assertThat(runStep(1, createBuild("a", 1, true)))
                 .containsExactly(new Command.FinishBuild(
                         new BuildId(1), new SessionId("a"), BuildReport.of(BuildResult.CANCELLED)));
-        tracker.launchJobs(
-                new JobSessions(1, Set.of(), List.of(new SessionId("a")), List.of(), Set.of(), false, Set.of(), List.of()));
+        tracker.launchJobs(new JobSessions(
+                1, Set.of(), List.of(new SessionId("a")), List.of(), Set.of(), false, Set.of(), List.of()));
         runStep(2, createBuild("a", 2, false));
         assertThat(tickets).containsExactly("a");
     }
@@ -166,7 +166,10 @@ class LaunchTrackerTest {
                 List.of(builds),
                 claimedSessions,
                 hasActiveWorker,
-                Stream.of(builds).map(JobSessions.WaitingBuild::id).limit(freeWorkerSlotCount).collect(Collectors.toSet()),
+                Stream.of(builds)
+                        .map(JobSessions.WaitingBuild::id)
+                        .limit(freeWorkerSlotCount)
+                        .collect(Collectors.toSet()),
                 List.of());
     }
 

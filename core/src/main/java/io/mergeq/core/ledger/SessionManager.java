@@ -73,10 +73,6 @@ public final class SessionManager {
         // No cluster funds a build every millisecond on average, so no earlier epoch has reached this id.
         state.nextBuildId = Math.max(state.nextBuildId, state.timeMs);
         state.controls = state.controls.withNewEpoch(command.epoch(), state.timeMs);
-        // The lost entries may have ended a suspicion.
-        state.ledger
-                .getSessions()
-                .forEach(session -> state.ledger.putSession(session.withSilence(session.suspected(), 0)));
         SessionId placeholder = SessionId.PREVIOUS_EPOCH;
         if (state.ledger.findSession(placeholder) != null) {
             closeSession(new Command.CloseSession(placeholder));

@@ -193,7 +193,7 @@ final class Workspace {
         checkout.resetToCommit(commits, rerunsTests);
         FileTrees.deletePaths(getBuildDirectory());
         Files.createDirectories(getBuildDirectory());
-        Files.writeString(getScriptFile(), ShellScript.createScript(command));
+        Files.writeString(getScriptFile(), ShellScript.createJobScript(command));
         Files.write(getTargetsFile(), targets);
         Files.createFile(getFailedTargetsFile());
         Files.createFile(getErrorLocationsFile());
