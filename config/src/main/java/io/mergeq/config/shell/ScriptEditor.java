@@ -88,7 +88,8 @@ final class ScriptEditor {
                     || functions.runsShellCode(pipelines.get(0).getLastCommand())) {
                 wrapRange(start, end, " ( ", " )");
             }
-            String registration = statement.ignoresFailure() || !endsJobs ? " mergeq_add_job ignored; " : " mergeq_add_job ''; ";
+            String registration =
+                    statement.ignoresFailure() || !endsJobs ? " mergeq_add_job ignored; " : " mergeq_add_job ''; ";
             wrapRange(statement.end(), statement.end(), "", registration);
         }
     }

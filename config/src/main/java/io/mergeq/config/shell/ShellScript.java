@@ -64,11 +64,14 @@ public final class ShellScript {
         }
         Functions functions = new Functions(definitions);
         boolean endsJobs = commands.stream().anyMatch(candidate -> candidate.hasName("wait", "kill"));
-if (refusesAmbiguity) {
-        new AmbiguityCheck(
-                        text, functions, endsJobs, (offset, problem) -> ShellScanner.createError(text, offset, problem))
-                .checkScript(statements);
-}
+        if (refusesAmbiguity) {
+            new AmbiguityCheck(
+                            text,
+                            functions,
+                            endsJobs,
+                            (offset, problem) -> ShellScanner.createError(text, offset, problem))
+                    .checkScript(statements);
+        }
         String script = ScriptEditor.editScript(text, statements, functions, endsJobs);
         checkScriptSize(script.getBytes(UTF_8).length);
         return script;
