@@ -8,4 +8,4 @@ Found by a model, as tester. `rotate-token` replaced `~/mergeq-data` with the op
 
 **Tests.** `ClusterCommandTest.rotationChangesOnlyTheTokens`, `addedWorkerKeepsThePathsAndCommentsOfTheTemplate`, `userCommandsKeepCommentsAndSymbolicLinks`. Both scripts pass.
 
-**Cost.** Indentation and line ends are still normalized. A file with a comment that SnakeYAML cannot write again is refused unchanged.
+**Cost.** Indentation and line ends are still normalized. 

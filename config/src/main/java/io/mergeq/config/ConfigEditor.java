@@ -10,10 +10,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.slf4j.LoggerFactory;
 import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
-import org.yaml.snakeyaml.error.YAMLException;
 import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 
@@ -41,6 +41,11 @@ public record ConfigEditor(Path file) {
     /** Edits a worker's file. */
     public void setCoordinators(List<Peer> peers) throws IOException {
         setField("coordinators", peers.stream().map(Peer::grpcAddress).toList());
+    }
+
+    /** Edits a coordinator's or a worker's file. */
+    public void setClusterId(String clusterId) throws IOException {
+        setField("cluster_id", clusterId);
     }
 
     /** Edits a client's file. */
@@ -77,24 +82,33 @@ public record ConfigEditor(Path file) {
 
     /** Replaces {@link #file} with {@code sourceFile}, edited from {@code before} to {@code after}. */
     void writeDifference(Path sourceFile, YamlDocument before, YamlDocument after) throws IOException {
+        String source = readText(sourceFile);
+        String edited;
+        try {
+            edited = editText(FlowComments.moveOutside(source), before, after, true);
+        } catch (RuntimeException e) {
+            LoggerFactory.getLogger(ConfigEditor.class)
+                    .warn("{} loses its comments, because SnakeYAML cannot keep one at its position", file);
+            edited = editText(source, before, after, false);
+        }
+        PrivateFiles.editFile(file, edited);
+    }
+
+    private String editText(String source, YamlDocument before, YamlDocument after, boolean keepsComments) {
         DumperOptions options = YamlDocument.createDumperOptions();
-        options.setProcessComments(true);
+        options.setProcessComments(keepsComments);
         options.setSplitLines(false);
         options.setDefaultFlowStyle(DumperOptions.FlowStyle.BLOCK);
-        Yaml yaml = new Yaml(new LoaderOptions().setProcessComments(true), options);
-        StringWriter text = new StringWriter();
-        try {
-            MappingNode root = (MappingNode) yaml.compose(new StringReader(readText(sourceFile)));
-            new YamlPatch(yaml, file.toAbsolutePath().normalize().resolveSibling(""))
-                    .applyDifference(root, before, after);
-            yaml.serialize(root, text);
-            // SnakeYAML cannot write a comment at every position at which it reads one.
-            yaml.compose(new StringReader(text.toString()));
-        } catch (YAMLException e) {
-            throw new ConfigException(
-                    sourceFile + ": cannot be edited; put each comment on a line of its own, outside [] and {}", e);
+        Yaml yaml = new Yaml(new LoaderOptions().setProcessComments(keepsComments), options);
+        if (!(yaml.compose(new StringReader(source)) instanceof MappingNode root)) {
+            throw new ConfigException(file + ": must be a mapping of fields to values");
         }
-        PrivateFiles.replaceFile(file, text.toString());
+        new YamlPatch(yaml, file.toAbsolutePath().normalize().resolveSibling("")).applyDifference(root, before, after);
+        StringWriter text = new StringWriter();
+        yaml.serialize(root, text);
+        // A misplaced comment can make the output invalid.
+        new Yaml().compose(new StringReader(text.toString()));
+        return text.toString();
     }
 
     private static String readText(Path source) throws IOException {

@@ -24,6 +24,15 @@ public final class PrivateFiles {
      * existing file keeps its owner if this process may set it, so that a node can still read what root has edited.
      */
     public static void replaceFile(Path path, String content) throws IOException {
+        writeFile(path, content, false);
+    }
+
+    /** Like {@link #replaceFile}, but an existing file also keeps its group and its mode. */
+    public static void editFile(Path path, String content) throws IOException {
+        writeFile(path, content, true);
+    }
+
+    private static void writeFile(Path path, String content, boolean keepsAccess) throws IOException {
         Path file = Files.exists(path) ? path.toRealPath() : path;
         Path directory = file.toAbsolutePath().resolveSibling("");
         createDirectories(directory);
@@ -34,7 +43,7 @@ public final class PrivateFiles {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try {
             Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-            copyOwner(file, temporaryFile);
+            copyAttributes(file, temporaryFile, keepsAccess);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(temporaryFile);
@@ -42,11 +51,15 @@ public final class PrivateFiles {
         FileSync.syncPath(directory);
     }
 
-    private static void copyOwner(Path source, Path target) throws IOException {
+    private static void copyAttributes(Path source, Path target, boolean keepsAccess) throws IOException {
         try {
+            if (keepsAccess) {
+                Files.setAttribute(target, "posix:group", Files.getAttribute(source, "posix:group"));
+                Files.setPosixFilePermissions(target, Files.getPosixFilePermissions(source));
+            }
             Files.setOwner(target, Files.getOwner(source));
         } catch (FileSystemException e) {
-            // The source does not exist, or only root may change an owner.
+            // The source does not exist, or this process may not give a file to its group or owner.
         }
     }
 }

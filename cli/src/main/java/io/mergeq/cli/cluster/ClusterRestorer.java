@@ -2,18 +2,15 @@ package io.mergeq.cli.cluster;
 
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.CoordinatorConfig;
-import io.mergeq.config.PrivateFiles;
 import io.mergeq.coordinator.CoordinatorStorage;
 import io.mergeq.coordinator.backup.RestoredQueue;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * the old one are refused. Each step leaves a directory on which the restore can be repeated.
  */
 record ClusterRestorer(ClusterDirectory directory, Clock clock) {
-    private static final Pattern CLUSTER_ID_FIELD = Pattern.compile("^(\\W?cluster_id\\W?\\s*:).*$", Pattern.MULTILINE);
 
     /**
      * What a restore recovered.
@@ -93,18 +89,13 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
                 .toList();
     }
 
-    /** Edits one line of each file, which keeps the operator's comments. */
     private void replaceClusterId(String clusterId) throws IOException {
         List<Path> files = new ArrayList<>(directory.listWorkerConfigFiles());
         directory
                 .listNodeDirectories(NodeRole.COORDINATOR)
                 .forEach(nodeDirectory -> files.add(NodeRole.COORDINATOR.getConfigFile(nodeDirectory)));
         for (Path file : files) {
-            Matcher field = CLUSTER_ID_FIELD.matcher(Files.readString(file));
-            if (!field.find()) {
-                throw new CommandException(ExitStatus.USAGE_ERROR, file + ": cluster_id must be on a line of its own");
-            }
-            PrivateFiles.replaceFile(file, field.replaceFirst("$1 " + clusterId));
+            new ConfigEditor(file).setClusterId(clusterId);
         }
     }
 }

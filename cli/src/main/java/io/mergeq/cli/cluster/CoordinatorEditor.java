@@ -22,12 +22,11 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -191,16 +190,25 @@ final class CoordinatorEditor {
         ServerTls tls = new CertificateAuthority().writeServerTls(nodeDirectory, host);
         String newAuthority = Files.readString(tls.trust().trustedCertificate());
         appendText(tls.trust().trustedCertificate(), currentAuthorities);
-        Set<ClientTls> trustFiles = new HashSet<>();
-        coordinators
-                .values()
-                .forEach(config -> config.tls().map(ServerTls::trust).ifPresent(trustFiles::add));
-        workers.values().forEach(config -> config.tls().ifPresent(trustFiles::add));
-        clients.values().forEach(config -> config.tls().ifPresent(trustFiles::add));
-        for (ClientTls trust : trustFiles) {
-            appendText(trust.trustedCertificate(), newAuthority);
+        for (Path file : listTrustFiles(true)) {
+            appendText(file, newAuthority);
         }
         return tls;
+    }
+
+    /** Returns the trusted certificates inside or outside the cluster's directory. Other programs may share those outside. */
+    List<Path> listTrustFiles(boolean inside) {
+        return Stream.of(
+                        coordinators.values().stream()
+                                .map(config -> config.tls().map(ServerTls::trust)),
+                        workers.values().stream().map(WorkerConfig::tls),
+                        clients.values().stream().map(ClientConfig::tls))
+                .flatMap(Function.identity())
+                .flatMap(Optional::stream)
+                .map(ClientTls::trustedCertificate)
+                .filter(file -> file.startsWith(directory.root()) == inside)
+                .distinct()
+                .toList();
     }
 
     private void archiveDirectories(List<String> names) throws IOException {
@@ -233,6 +241,6 @@ final class CoordinatorEditor {
     }
 
     private static void appendText(Path file, String text) throws IOException {
-        PrivateFiles.replaceFile(file, Files.readString(file).stripTrailing() + "\n" + text);
+        PrivateFiles.editFile(file, Files.readString(file).stripTrailing() + "\n" + text);
     }
 }

@@ -76,6 +76,12 @@ final class NewCoordinatorOptions {
             }
             Path nodeDirectory =
                     editor.addCoordinator(peer, Stream.ofNullable(replacedName).toList());
+            for (Path file : editor.listTrustFiles(false)) {
+                output.getErrorWriter()
+                        .printf(
+                                "warning: %s is outside the cluster's directory; append the first certificate of %s to it.%n",
+                                file, nodeDirectory.resolve("ca.pem"));
+            }
             Result result = new Result(peer.id(), peer.httpAddress().host(), nodeDirectory.toString(), membership);
             output.printResult(result, writer -> {
                 writer.printf(

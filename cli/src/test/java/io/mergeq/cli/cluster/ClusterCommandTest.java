@@ -24,6 +24,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -214,6 +215,38 @@ class ClusterCommandTest {
         assertThat(WorkerConfig.load(file).build().orElseThrow().command()).isEqualTo(build.command());
         Files.writeString(file, Files.readString(file).replaceAll("command: .*", "command: !!binary bWFrZQ=="));
         assertThatThrownBy(() -> WorkerConfig.load(file)).hasMessageContaining("is a tag");
+    }
+
+    @Test
+    void editKeepsTheModeAndEveryComment() throws IOException {
+        runClusterCommand("init", "a.invalid").assertSuccess();
+        Path file = root.resolve("worker/worker.yaml");
+        Files.writeString(
+                file,
+                "#cluster_id: staging\n" + Files.readString(file)
+                        + "labels: [ # Platforms.\n  linux, # Most.\n  # Few.\n  mac]\n");
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
+
+        new ConfigEditor(file).setClusterId("new");
+
+        assertThat(file).content().contains("#cluster_id: staging", "# Platforms.", "# Most.", "# Few.");
+        assertThat(WorkerConfig.load(file).clusterId()).isEqualTo("new");
+        assertThat(WorkerConfig.load(file).labels()).containsExactly("linux", "mac");
+        assertThat(Files.getPosixFilePermissions(file)).hasSize(3);
+    }
+
+    @Test
+    void additionLeavesATrustFileOutsideTheDirectory(@TempDir Path otherDirectory) throws IOException {
+        runClusterCommand("init", "a.invalid").assertSuccess();
+        Path bundle = Files.copy(root.resolve("ca.pem"), otherDirectory.resolve("bundle.pem"));
+        Path clientFile = root.resolve("client.yaml");
+        Files.writeString(clientFile, Files.readString(clientFile).replace("./ca.pem", bundle.toString()));
+        CoordinatorEditor editor = new CoordinatorEditor(new ClusterDirectory(root));
+
+        editor.addCoordinator(editor.defineCoordinator("b.invalid", Optional.empty()), List.of());
+
+        assertThat(bundle).hasSameTextualContentAs(root.resolve("ca.pem"));
+        assertThat(editor.listTrustFiles(false)).containsExactly(bundle);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.storage;
 
 import io.mergeq.config.FileSync;
+import io.mergeq.replication.OpenFileLimit;
 import io.mergeq.replication.RocksDbLibrary;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -191,7 +192,9 @@ final class RocksDbKeyValueStore implements KeyValueStore {
 
     private StorageException reportReadFailure(RocksDBException cause) {
         StorageException failure = createFailure("read", cause);
-        readFailureHandler.accept(failure);
+        if (!OpenFileLimit.isCauseOf(cause)) {
+            readFailureHandler.accept(failure);
+        }
         return failure;
     }
 

@@ -7,10 +7,12 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Objects;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,7 @@ final class LogEndFile implements Closeable {
 
     private final Path file;
     private @Nullable RandomAccessFile output;
+    private volatile @Nullable FileChannel syncChannel;
     private LogPosition position = LogPosition.EMPTY;
     private volatile long committedIndex;
 
@@ -58,6 +61,7 @@ final class LogEndFile implements Closeable {
         RaftFiles.replaceFile(file, encodePosition(initialPosition));
         // An interrupt would close a FileChannel.
         output = new RandomAccessFile(file.toFile(), "rw");
+        syncChannel = FileChannel.open(file, StandardOpenOption.WRITE);
         position = initialPosition;
     }
 
@@ -77,21 +81,20 @@ final class LogEndFile implements Closeable {
         committedIndex = Math.max(committedIndex, index);
     }
 
-    /** Writes and syncs the position even if it is unchanged, so that a call also tests the disk. */
+    /** Writes and syncs the position even if it is unchanged, so that a call also tests the disk. It opens no file. */
     void syncPosition() throws IOException {
         synchronized (this) {
             writePosition(position);
         }
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            channel.force(false);
+        Objects.requireNonNull(syncChannel).force(false);
+        if (Files.notExists(file)) {
+            throw new NoSuchFileException(file.toString());
         }
     }
 
     @Override
     public synchronized void close() throws IOException {
-        if (output != null) {
-            output.close();
-        }
+        IOUtils.close(output, syncChannel);
     }
 
     private byte[] encodePosition(LogPosition end) {

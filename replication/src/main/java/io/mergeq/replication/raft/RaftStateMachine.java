@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
 import io.mergeq.replication.CapturedSnapshot;
 import io.mergeq.replication.CommittedEntry;
 import io.mergeq.replication.LogStateMachine;
+import io.mergeq.replication.OpenFileLimit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -167,7 +168,7 @@ final class RaftStateMachine<C> extends StateMachineAdapter {
     /** The log still holds every entry, so the node continues unless the failure persists. The code EIO would stop it at once. */
     private void abandonSnapshot(SnapshotDirectory snapshot, Closure done, Exception cause) {
         LOG.warn("Cannot save a snapshot in {}", snapshot.root(), cause);
-        if (failedSnapshotCount.incrementAndGet() >= MAX_FAILED_SNAPSHOT_COUNT) {
+        if (!OpenFileLimit.isCauseOf(cause) && failedSnapshotCount.incrementAndGet() >= MAX_FAILED_SNAPSHOT_COUNT) {
             reportFatalError(cause);
         }
         done.run(new Status(RaftError.EINTERNAL, "cannot save the snapshot"));

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.entity.LocalStorageOutter.LocalSnapshotPbMeta;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.util.Utils;
+import io.mergeq.replication.OpenFileLimit;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -160,7 +161,7 @@ record SnapshotDirectory(Path root, SnapshotMeta metadata) {
         try {
             verifier.verifySnapshot(getStateDirectory(), checksummedFiles);
         } catch (IOException e) {
-            throw new DamagedContentException(e);
+            throw OpenFileLimit.isCauseOf(e) ? e : new DamagedContentException(e);
         }
         return lines;
     }

@@ -1,5 +1,6 @@
 package io.mergeq.replication.raft;
 
+import io.mergeq.replication.OpenFileLimit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,6 +40,7 @@ final class SnapshotScrubber {
         } catch (IOException | RuntimeException e) {
             // A newer snapshot deletes this one, and closing the node interrupts the read.
             if (!Thread.currentThread().isInterrupted()
+                    && !OpenFileLimit.isCauseOf(e)
                     && root.equals(SnapshotDirectory.findLatestRoot(snapshotsDirectory))) {
                 damageHandler.accept(e);
             }

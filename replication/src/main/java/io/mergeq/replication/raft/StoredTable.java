@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.mergeq.protocol.storage.Envelope;
 import io.mergeq.protocol.storage.StoredFormatException;
+import io.mergeq.replication.OpenFileLimit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -50,7 +51,7 @@ final class StoredTable<M extends Message> {
             } catch (IOException e) {
                 UncheckedIOException failure = new UncheckedIOException("cannot write " + file, e);
                 // Closing the node interrupts a write.
-                if (!Thread.currentThread().isInterrupted()) {
+                if (!Thread.currentThread().isInterrupted() && !OpenFileLimit.isCauseOf(e)) {
                     writeFailure = failure;
                 }
                 throw failure;

@@ -200,7 +200,7 @@ class DamagedStorageTest extends ClusterFixture {
     @Test
     void snapshotWithDamagedContentStopsTheNodeAndIsNotAdopted() throws IOException {
         TestNode node = startCluster(1, 50);
-        node.state().rejectsSnapshots = true;
+        node.state().verificationError = "block checksum mismatch";
 
         cluster.proposeValues(50, () -> {});
 
@@ -242,6 +242,19 @@ class DamagedStorageTest extends ClusterFixture {
         assertThatThrownBy(() -> TestNode.start(
                         otherOptions, RaftLogOptions.createDefault(cluster.getDirectory(options.nodeId()))))
                 .hasMessageContainingAll("cluster=" + cluster.clusterId, "cluster=other");
+    }
+
+    @Test
+    void snapshotsThatFailAtTheLimitOfOpenFilesDoNotStopTheNode() throws IOException {
+        TestNode node = startCluster(1, 10);
+        node.state().verificationError = "Too many open files";
+
+        waitUntil(() -> {
+            cluster.commitValues(10);
+            return node.state().failedVerificationCount.get() > 3;
+        });
+
+        assertThat(node.state().fatalError).isNull();
     }
 
     /** Applies {@code fault} to the only two nodes that hold some acknowledged values. */

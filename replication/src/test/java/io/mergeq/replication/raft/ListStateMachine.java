@@ -22,7 +22,8 @@ final class ListStateMachine implements LogStateMachine<String> {
     final AtomicInteger loadedSnapshotCount = new AtomicInteger();
     volatile CommittedEntry<String> lastEntry;
     volatile boolean hasOldMember;
-    volatile boolean rejectsSnapshots;
+    volatile String verificationError;
+    final AtomicInteger failedVerificationCount = new AtomicInteger();
     volatile long leaderTerm;
     volatile Throwable fatalError;
 
@@ -95,10 +96,9 @@ final class ListStateMachine implements LogStateMachine<String> {
 
     @Override
     public void verifySnapshot(Path directory, List<Path> files) throws IOException {
-        for (Path file : files) {
-            if (rejectsSnapshots) {
-                throw new IOException(file + " is damaged");
-            }
+        if (verificationError != null) {
+            failedVerificationCount.incrementAndGet();
+            throw new IOException(verificationError);
         }
     }
 
