@@ -1,5 +1,6 @@
 package io.mergeq.core;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.AttributionCommand;
@@ -175,5 +176,34 @@ class FailureTest {
 
         queue.assertCannotFail("head");
         queue.landChange("head");
+    }
+
+    @Test
+    void failuresThatOneOutageEndedAfterTheCheckDoNotFailTheChange() {
+        TestQueue queue = new TestQueue();
+        queue.submitChange("head", "x");
+        BuildSpec first = queue.fundPath("head");
+        queue.passMainlineChecks();
+        BuildSpec second = queue.fundBuild("head", BuildKind.HEDGE);
+        List.of(first, second).forEach(build -> queue.finishBuild(build, BuildResult.FAILED, "x"));
+
+        queue.failChange("head");
+
+        assertThat(queue.findVerdict("head")).isNull();
+    }
+
+    @Test
+    void checkAfterAFailureWithoutALandedDependencyConfirmsNothing() {
+        TestQueue queue = new TestQueue();
+        queue.submitChange("provider", "x");
+        queue.submitChange("consumer", "x");
+        queue.finishBuild(queue.fundPath("consumer", "provider"), BuildResult.FAILED, "x");
+        queue.passMainlineChecks();
+        queue.landChange("provider");
+        queue.finishBuild(queue.fundPath("consumer"), BuildResult.FAILED, "x");
+
+        queue.failChange("consumer");
+
+        assertThat(queue.findVerdict("consumer")).isNull();
     }
 }

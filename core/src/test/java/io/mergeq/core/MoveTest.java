@@ -139,4 +139,12 @@ class MoveTest {
     private List<QueueEvent> setUrgent(String id, boolean urgent) {
         return queue.applyCommand(new Control.SetChangeUrgent(new ChangeId(id), urgent, "admin"));
     }
+
+    @Test
+    void changeThatArrivesDuringARoundIsPassedInOnlyTwoRounds() {
+        long roundMs = MoveLimit.ROUND_DURATION_MS;
+        MoveLimit limit = MoveLimit.EMPTY.withMove(0, 2, RulesVersion.LATEST).withMove(1, 4, RulesVersion.LATEST).withMove(roundMs, 5, RulesVersion.LATEST);
+
+        assertThat(limit.computeBarrier(2 * roundMs)).isEqualTo(4);
+    }
 }

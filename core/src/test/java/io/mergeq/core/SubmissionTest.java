@@ -1,5 +1,6 @@
 package io.mergeq.core;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Command;
@@ -84,9 +85,10 @@ class SubmissionTest {
         queue.assertRejected(cancel, Rejection.Reason.CHANGE_FINAL);
     }
 
-    @Test
-    void rejectsInheritedTargetsThatNoReplicaCanHoldAlsoInAnOldLog() {
-        QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory(), RulesVersion.V3);
+    @ParameterizedTest
+    @CsvSource({"3, 121", "4, 100"})
+    void limitsInheritedTargetsOnlyUnderTheNewRules(int rulesVersion, int expectedCount) {
+        QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory(), rulesVersion);
         String[] targets =
                 IntStream.range(0, 20_000).mapToObj(index -> "t" + index).toArray(String[]::new);
         machine.applyCommand(0, TestQueue.createSubmission("parent", null, targets));
@@ -95,7 +97,7 @@ class SubmissionTest {
             machine.applyCommand(0, TestQueue.createSubmission("child" + index, "parent", "t0"));
         }
 
-        assertThat(machine.getView().getPendingChanges()).hasSize(100);
+        assertThat(machine.getView().getPendingChanges()).hasSize(expectedCount);
         assertThat(machine.applyCommand(0, TestQueue.createSubmission("complete", "parent", targets))
                         .rejection())
                 .isNull();

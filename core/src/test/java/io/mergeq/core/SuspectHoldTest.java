@@ -114,6 +114,7 @@ class SuspectHoldTest {
 
         assertThat(queue.getView().getMainline().getHeldChanges()).isEmpty();
         assertThat(queue.getDependencies("grandchild")).containsExactly("suspect", "child");
+assertThat(queue.getView().findPendingChange(new ChangeId("suspect")).getHoldHistory().suspectCount()).isEqualTo(2);
     }
 
     @Test

@@ -71,7 +71,7 @@ public final class QueueReplica {
 
     public void applyEntries(List<CommittedEntry<Proposal>> entries) {
         for (CommittedEntry<Proposal> committed : entries) {
-            CommandBatch entry = CommandBatchCodec.decodeEntry(committed.data().toByteArray());
+            CommandBatch entry = OversizedStacks.rejectOversizedStacks(CommandBatchCodec.decodeEntry(committed.data().toByteArray()), store.getView().getRulesVersion());
             clock.observeTime(entry.timeMs());
             suspicionTimers.observeEntry(committed.index(), committed.term(), entry.suspicionBlocksRenewal());
             long previousTimeMs = store.getView().getTimeMs();

@@ -206,8 +206,8 @@ final class LandingFixture implements LandingQueue {
     void runBuilds(String... ids) throws IOException {
         Stream.of(ids).forEach(this::fundBuild);
         runChargedBuilds();
-        // A failed check is repeated after a backoff.
-        nowMs += Duration.ofMinutes(1).toMillis();
+        // A failed check is repeated after a backoff, which is shorter than that of a held change.
+        nowMs += Duration.ofSeconds(5).toMillis();
         applyCommand(new Command.AdvanceTime());
         runChargedBuilds();
     }

@@ -1,5 +1,6 @@
 package io.mergeq.core.attribution;
 
+import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
 import io.mergeq.core.RulesVersion;
@@ -44,9 +45,16 @@ public final class FailureConfirmation {
     /** The number of builds that must be lost although their check had already passed. */
     private static final int LOSSES_AFTER_CHECK = 3;
 
+    // The least time for which a build must keep timing out if only its parts have passed checks.
+    private static final long MIN_TIMEOUT_SPAN_MS = 120_000;
+    private static final int TIMEOUTS_PER_SPAN = 3;
+
     private final QueueState state;
     private final PendingChange change;
     private final List<BuildFailure> failures;
+
+    /** Those that a check may follow. A landed change that was missing from a build may explain its failure. */
+    private final List<BuildFailure> firstFailures;
 
     /** The lost builds if they are the evidence, from rules version 4 on. Otherwise it is empty. */
     private final List<Build> losses;
@@ -69,7 +77,8 @@ public final class FailureConfirmation {
         this.failures = countedLosses.isEmpty()
                 ? listOwnFailures()
                 : countedLosses.stream().map(BuildFailure::of).toList();
-        this.losses = state.rulesVersion >= RulesVersion.V4 ? countedLosses : List.of();
+        this.firstFailures = failures.stream().filter(failure -> !isRefuted(failure)).toList();
+this.losses = state.rulesVersion >= RulesVersion.V4 ? countedLosses : List.of();
     }
 
     public boolean isConfirmed() {
@@ -77,8 +86,7 @@ public final class FailureConfirmation {
         if (!losses.isEmpty()) {
             return areLossesConfirmed(baselines);
         }
-        return baselines.stream()
-                .anyMatch(baseline -> isIsolatedFailure(baseline)
+        return baselines.stream().filter(baseline -> !mayBeTransientTimeout(baseline)).anyMatch(baseline -> isIsolatedFailure(baseline)
                         || streamRepeatedFailures(baseline).anyMatch(failure -> ranOnTrustedWorker(failure, baseline)));
     }
 
@@ -116,7 +124,7 @@ public final class FailureConfirmation {
     }
 
     private @Nullable String getLatestJob() {
-        return failures.get(failures.size() - 1).getJob();
+        return firstFailures.get(firstFailures.size() - 1).getJob();
     }
 
     /** Returns the active workers on which another failure of the latest failed job would count. */
@@ -129,6 +137,19 @@ public final class FailureConfirmation {
                                         && isTrustedWorker(session.workerName(), session.id(), baseline)))
                 .map(WorkerSession::workerName)
                 .collect(Collectors.toSet());
+    }
+
+    /**
+     * Checks of parts do not show that the whole build fits into the timeout without the change. Only the duration of the
+     * failures then tells a slow service from a build that is too large.
+     */
+    private boolean mayBeTransientTimeout(Baseline baseline) {
+        BuildRecord record = baseline.failure.build().getRecord();
+        if (!record.isTimeout() || baseline.failure.isCoveredBy(baseline.check)) {
+            return false;
+        }
+        long spanMs = failures.get(failures.size() - 1).getFinishedAtMs() - failures.get(0).getFinishedAtMs();
+        return spanMs < Math.max(MIN_TIMEOUT_SPAN_MS, TIMEOUTS_PER_SPAN * record.getDurationMs());
     }
 
     private boolean areLossesConfirmed(List<Baseline> baselines) {
@@ -164,6 +185,12 @@ public final class FailureConfirmation {
                 .toList();
     }
 
+    /** Returns whether, from rules version 4 on, the tree of {@code failure} has turned out wrong on each target that may have failed. */
+    private boolean isRefuted(BuildFailure failure) {
+        BuildRecord record = failure.build().getRecord();
+        return state.rulesVersion >= RulesVersion.V4 && record.isContradicted() && failure.namedTargets().stream().allMatch(record::isContradictedOn);
+    }
+
     /** Returns whether the tree of {@code failure} holds a dependency on its targets that has not landed. */
     private boolean includesOtherSuspect(BuildFailure failure) {
         Build build = failure.build();
@@ -183,8 +210,7 @@ public final class FailureConfirmation {
     }
 
     private List<Baseline> listBaselines(Collection<AttributionCheck> checks) {
-        return failures.stream()
-                .filter(failure -> !state.attribution.hasMainlineFaultOn(failure.getTargets()))
+        return firstFailures.stream().filter(failure -> !state.attribution.hasMainlineFaultOn(failure.getTargets()))
                 .flatMap(failure -> Stream.concat(
                         checks.stream()
                                 .filter(failure::isCoveredBy)
@@ -246,10 +272,7 @@ public final class FailureConfirmation {
     private List<BuildFailure> listFailuresWithChange() {
         if (failuresWithChange == null) {
             failuresWithChange = VerdictRules.streamFailedBuildsWith(change)
-                    .map(BuildFailure::of)
-                    .toList();
-        }
-        return failuresWithChange;
+                    .map(BuildFailure::of).filter(failure -> !isRefuted(failure)).toList(); } return failuresWithChange;
     }
 
     /** An outage also fails the builds that already run, so {@code check} or another pass must have run between their ends. */

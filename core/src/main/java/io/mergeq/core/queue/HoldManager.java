@@ -37,7 +37,7 @@ public final class HoldManager {
             boolean inGraph = change.holdReason == null;
             change.holdReason = ownReason;
             if (state.rulesVersion >= RulesVersion.V4) {
-                change.holdHistory = change.getHoldHistory().withHold(state.timeMs);
+                change.holdHistory = change.getHoldHistory().withHold(state.timeMs, ownReason);
             }
             state.events.add(new MainlineEvent.ChangeHeld(change.getId(), ownReason));
             if (inGraph) {

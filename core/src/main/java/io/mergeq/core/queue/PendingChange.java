@@ -157,7 +157,7 @@ public final class PendingChange {
 
     /** Returns the stored history, or for a change without one, that of a hold at its acceptance. */
     public HoldHistory getHoldHistory() {
-        return holdHistory != null ? holdHistory : new HoldHistory(sequence, acceptedAtMs, 0, List.of());
+        return holdHistory != null ? holdHistory : new HoldHistory(sequence, acceptedAtMs, 0, 0, List.of());
     }
 
     /** Returns whether a failure of this change waits for its {@link FailureConfirmation}. It then gets only confirming builds. */

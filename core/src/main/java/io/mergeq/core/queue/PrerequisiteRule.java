@@ -32,14 +32,28 @@ final class PrerequisiteRule {
             return failed.reason() == FailureReason.BUILD_FAILED ? candidates.toList() : List.of();
         }
         List<PendingChange> missingChanges = candidates
-                .filter(other -> failed.reason() != FailureReason.PARENT_NOT_LANDED
-                        && !change.getSpec().getSharedTargets(other.getSpec()).isEmpty())
+                .filter(other -> !(isHeldWithoutBound(other) && mustReportFailure(state, change, failed))).filter(other -> failed.reason() != FailureReason.PARENT_NOT_LANDED && !change.getSpec().getSharedTargets(other.getSpec()).isEmpty())
                 .sorted(PendingChange.ACCEPTANCE_ORDER)
                 .collect(Collectors.toCollection(ArrayList::new));
         if (!missingChanges.isEmpty()) {
             missingChanges.removeAll(findUnexplainedFailures(state));
         }
         return missingChanges;
+    }
+
+    /** Such a hold may last until somebody repairs the mainline. */
+    private static boolean isHeldWithoutBound(PendingChange change) {
+        return change.holdReason != null && change.holdReason != HoldReason.SUSPECTED;
+    }
+
+    /**
+     * A change that has passed needs no other to build. The author of a possible fix of the mainline must learn that it does not
+     * merge or loses its builds, because the held changes may be waiting for it.
+     */
+    private static boolean mustReportFailure(QueueState state, PendingChange change, Verdict.Failed failed) {
+        return VerdictRules.findEligiblePass(change) != null
+                || (failed.reason() != FailureReason.BUILD_FAILED && change.getHoldHistory().retryCount() > 0
+                        && state.attribution.hasBreakageOn(change.getSpec().targets()));
     }
 
     /** Returns the held changes that were accepted before {@code change}. */

@@ -17,8 +17,7 @@ import io.mergeq.core.mainline.HoldReason;
 @Internal
 public final class SubmissionManager {
     /**
-     * The limit on {@link QueueState#getPendingTargetCount} for a change that inherits targets. It applies under every rules version,
-     * because earlier releases logged stacks whose inherited targets no replica can hold.
+     * The limit on {@link QueueState#getPendingTargetCount} for a change that inherits targets. It applies from rules version 4 on.
      */
     private static final long MAX_PENDING_TARGET_COUNT = 2_000_000;
 
@@ -33,8 +32,7 @@ public final class SubmissionManager {
     /** Rejects a new change whose request is small, but whose inherited targets would exhaust the heap. */
     public void requireBoundedInheritance(ChangeSpec spec) throws CommandRejectedException {
         PendingChange parent = spec.parent() == null ? null : state.findUndecidedChange(spec.parent());
-        if (parent != null
-                && state.getPendingTargetCount() + parent.getSpec().targets().size() > MAX_PENDING_TARGET_COUNT
+        if (parent != null && state.rulesVersion >= RulesVersion.V4 && state.getPendingTargetCount() + parent.getSpec().targets().size() > MAX_PENDING_TARGET_COUNT
                 && !spec.affectsAllTargets()
                 && !parent.getSpec().affectsAllTargets()
                 && !parent.getSpec().targets().stream().allMatch(spec::listsTarget)

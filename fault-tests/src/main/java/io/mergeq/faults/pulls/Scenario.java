@@ -131,16 +131,10 @@ record Scenario(Deployment deployment, String author, String name, String module
     private void runConflict(String firstExtension, String secondExtension, String commentText) {
         TestPullRequest second = openPullRequest(name + "-second", "main", createFile(secondExtension, "second"));
         TestPullRequest first = openPullRequest(firstExtension).enterQueue();
-        CompletableFuture<Boolean> secondResult = CompletableFuture.supplyAsync(
-                () -> second.enterQueue().expectMergedOrFailed(commentText), task -> new Thread(task).start());
-        boolean hasFirstLanded = first.expectMergedOrFailed(commentText);
-        if (hasFirstLanded == secondResult.join()) {
-            throw new IllegalStateException(first + " and " + second + " have the same verdict");
-        }
-        // Only a hold lets the later change land first.
-        if (!hasFirstLanded) {
-            first.expectEarlierHold();
-        }
+        CompletableFuture<?> failure = CompletableFuture.runAsync(
+                () -> second.enterQueue().expectFailed(commentText), task -> new Thread(task).start());
+        first.expectMerged();
+        failure.join();
     }
 
     private TestPullRequest openPullRequest(String branch, String baseBranch, Map<String, String> files) {

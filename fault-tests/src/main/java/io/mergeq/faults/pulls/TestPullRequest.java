@@ -4,7 +4,6 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.BranchDetail;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeState;
-import io.mergeq.api.events.LogEvent;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -13,12 +12,10 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One pull request, the actions of its author and reviewer, and what they expect. One thread uses it. */
 final class TestPullRequest {
-    private static final int EVENT_PAGE_SIZE = 1_000;
     private static final Duration VIEW_POLL_INTERVAL = Duration.ofMillis(200);
 
     private final Deployment deployment;
@@ -205,37 +202,7 @@ final class TestPullRequest {
         return expectStatus("Landed as " + landedCommit);
     }
 
-    /** Returns whether it was merged. */
-    boolean expectMergedOrFailed(String commentText) {
-        if (awaitFinalChange().state() == ChangeState.LANDED) {
-            expectMerged();
-            return true;
-        }
-        expectFailed(commentText);
-        return false;
-    }
-
-    void expectEarlierHold() {
-        String id = formatChangeId(attempt);
-        boolean wasHeld = Stream.iterate(
-                        deployment.getClient().getEvents(0, EVENT_PAGE_SIZE, Duration.ZERO),
-                        page -> !page.events().isEmpty(),
-                        page -> deployment.getClient().getEvents(page.nextCursor(), EVENT_PAGE_SIZE, Duration.ZERO))
-                .flatMap(page -> page.events().stream())
-                .anyMatch(entry -> entry.event() instanceof LogEvent.ChangeHeld held
-                        && held.change().equals(id));
-        requireCondition(wasHeld, "failed although it was first and was never held");
-    }
-
     ChangeDetail awaitVerdict(ChangeState expected) {
-        ChangeDetail change = awaitFinalChange();
-        requireCondition(
-                change.state() == expected,
-                "is " + change.state() + " instead of " + expected + ": " + change.verdict());
-        return change;
-    }
-
-    private ChangeDetail awaitFinalChange() {
         String id = formatChangeId(attempt);
         deployment.waitUntil(
                 "the verdict of " + this,
@@ -244,7 +211,11 @@ final class TestPullRequest {
                         .getChange(id, Duration.ofSeconds(10))
                         .state()
                         .isFinal());
-        return deployment.getClient().getChange(id);
+        ChangeDetail change = deployment.getClient().getChange(id);
+        requireCondition(
+                change.state() == expected,
+                "is " + change.state() + " instead of " + expected + ": " + change.verdict());
+        return change;
     }
 
     /** Cancels the change in mergeq, and waits until the label is gone. */

@@ -28,7 +28,7 @@ final class HoldRule {
 
     private static boolean isLateSuspect(Head head, PlanningContext context, long nowMs) {
         if (head.urgent
-                || head.holdCount >= MAX_HOLD_COUNT
+                || Math.max(head.holdCount, head.change.getHoldHistory().suspectCount()) >= MAX_HOLD_COUNT
                 || head.dependentCount == 0
                 || context.queue().getRulesVersion() < RulesVersion.V3) {
             return false;

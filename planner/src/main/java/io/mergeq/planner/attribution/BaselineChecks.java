@@ -150,7 +150,7 @@ final class BaselineChecks implements Monitor {
             Collection<AttributionCheck> countedChecks = lacksWorker ? runningChecks : usableChecks;
             if (countedChecks.stream().noneMatch(failure::isCoveredBy)
                     && VerdictRules.findEligiblePass(change) == null
-                    && (!isLostWithSession(failure) || change.isFailureDeferred())) {
+                    && (change.isFailureDeferred() || !isLossWithoutNeedOfCheck(failure, countedChecks))) {
                 List<String> targets =
                         checks.maySplitChecks() ? failure.listUncheckedTargets(countedChecks) : failure.getTargets();
                 if (!targets.isEmpty()) {
@@ -161,10 +161,15 @@ final class BaselineChecks implements Monitor {
         return unchecked;
     }
 
-    /** Such a build did not start or finish, which a check of its targets does not explain. */
-    private boolean isLostWithSession(BuildFailure failure) {
+    /**
+     * A build that was lost with its session did not start or finish, which a check of its targets does not explain. Other losses
+     * of one change share a check, because a verdict takes many of them.
+     */
+    private boolean isLossWithoutNeedOfCheck(BuildFailure failure, Collection<AttributionCheck> usableChecks) {
         return !BuildFailure.hasFailedCommand(failure.build())
-                && queue.getLedger().findSession(failure.build().getSpec().session()) == null;
+                && (queue.getLedger().findSession(failure.build().getSpec().session()) == null
+                        || BuildFailure.listFailures(failure.build().getHead()).stream()
+                                .anyMatch(other -> !BuildFailure.hasFailedCommand(other.build()) && usableChecks.stream().anyMatch(other::isCoveredBy)));
     }
 
     /** During an outage the failures are discarded, but the checks still show its extent. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HoldRetries implements Monitor {
     private static final long MIN_REVIEW_INTERVAL_MS = 1_000;
-    private static final long MIN_DELAY_MS = 10_000;
+    private static final long MIN_DELAY_MS = 30_000;
     private static final long MAX_DELAY_MS = 3_600_000;
     private static final int FIRST_DELAY_BUILD_DURATIONS = 2;
     private static final int BACKOFF_FACTOR = 4;

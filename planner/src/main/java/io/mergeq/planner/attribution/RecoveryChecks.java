@@ -1,5 +1,6 @@
 package io.mergeq.planner.attribution;
 
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.attribution.AttributionCheck.Purpose;
@@ -30,7 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Funds the checks that end a fault of the mainline, an outage or a quarantine, and those that verify direct pushes. */
 final class RecoveryChecks implements Monitor {
-    private final QueueView queue;
+    private static final long MAX_FULL_CHECK_DELAY_MS = 24 * 3_600_000;
+
+private final QueueView queue;
     private final AttributionView attribution;
     private final OutageMonitor outages;
     private final CheckFunder checks;
@@ -49,8 +52,10 @@ final class RecoveryChecks implements Monitor {
     /** Until this time, the slot of a check that did not pass is left to the changes. */
     private long pausedUntilMs = Long.MIN_VALUE;
 
-    /** Whether a check of all targets has timed out since the latest direct push. It cannot be split. */
-    private boolean hasFullCheckTimedOut;
+    /** A check of all targets cannot be split, so the delay before the next one doubles with each timeout. */
+    private long fullCheckDelayMs;
+
+    private long nextFullCheckAtMs = Long.MIN_VALUE;
 
     /** The last build that was funded before the targets of the fault were last modified. */
     private long lastOutdatedBuildId;
@@ -75,9 +80,11 @@ final class RecoveryChecks implements Monitor {
             checkFailedAtMs = queue.getTimeMs();
             failedWorkers.add(build.getSpec().workerName());
             firstTargetIndex += check.targets().size();
-            hasFullCheckTimedOut |=
-                    check.affectsAllTargets() && build.getRecord().isTimeout();
-        }
+            }
+ if (check.affectsAllTargets() && build.getRecord().isTimeout()) {
+    fullCheckDelayMs = Math.min(MAX_FULL_CHECK_DELAY_MS, Math.max(2 * fullCheckDelayMs, build.getRecord().getDurationMs()));
+    nextFullCheckAtMs = queue.getTimeMs() + fullCheckDelayMs;
+ } else if (check.affectsAllTargets() && build.getRecord().result() == BuildResult.PASSED) { fullCheckDelayMs = 0; }
         if (failure != null) {
             pausedUntilMs = queue.getTimeMs() + CheckFunder.MIN_BACKOFF_MS;
         }
@@ -88,7 +95,7 @@ final class RecoveryChecks implements Monitor {
         if (event instanceof AttributionEvent.WorkerReinstated reinstated) {
             testEndTimesMs.remove(reinstated.workerName());
         } else if (event instanceof MainlineEvent.MainlineUpdated updated) {
-            hasFullCheckTimedOut = false;
+            
             observeModification(updated.update().targets());
         } else if (event instanceof QueueEvent.ChangeResolved resolved
                 && resolved.outcome().isLanded()) {
@@ -166,7 +173,7 @@ final class RecoveryChecks implements Monitor {
             if (checks.maySplitChecks()) {
                 targets.addAll(push.targets().stream()
                         .filter(target -> !attribution.hasMainlineFaultOn(List.of(target))
-                                && !(hasFullCheckTimedOut && target.equals(ChangeSpec.ALL_TARGETS)))
+                                && (!target.equals(ChangeSpec.ALL_TARGETS) || round.isDue(nextFullCheckAtMs)))
                         .toList());
             } else if (!attribution.hasMainlineFaultOn(push.targets())) {
                 targets.addAll(push.targets());

@@ -1,0 +1,109 @@
+package io.mergeq.verification.log;
+
+import io.mergeq.planner.Policy;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import java.time.Duration;
+import java.util.Set;
+import java.util.List;
+import io.mergeq.api.events.LogEvent;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.command.Control;
+import static org.assertj.core.api.Assertions.assertThat;
+/** A failure that has another cause counts neither against its change nor against its worker. */
+class FailureCauseTest {
+    private static final VirtualFarm.Result PASS = new VirtualFarm.Result(VirtualFarm.PASS.report(), Duration.ofSeconds(30));
+
+    @Test
+    void workersThatNeverPassedDoNotConfirmAFailure() {
+        VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 3, 1);
+        farm.applyCommand(new Control.SetBudget(2, "admin"));
+        farm.setModel(run -> run.workerName().equals("worker-2") ? PASS : VirtualFarm.FAST_FAILURE);
+        farm.submitChange("valid", "app");
+        while (farm.queue.getAttribution().getRunningChecks().stream().noneMatch(check -> check.workerName().equals("worker-2"))) {
+            farm.runSeconds(1);
+        }
+        farm.applyCommand(new Control.SetWorkerDrained("worker-2", true, "admin"));
+        farm.runMinutes(2);
+        farm.applyCommand(new Control.SetWorkerDrained("worker-2", false, "admin"));
+        farm.runMinutes(10);
+
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("valid");
+    }
+
+    @Test
+    void changeWaitsForAPrerequisiteThatIsHeldForTheMainline() {
+        VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 2, 2);
+        Function<VirtualFarm.Run, VirtualFarm.Result> healthyModel = run -> run.tree().contains("consumer") && !run.tree().contains("provider") ? VirtualFarm.createFailure("app") : VirtualFarm.PASS;
+        farm.setModel(run -> run.targets().contains("lib") ? VirtualFarm.createFailure("lib") : healthyModel.apply(run));
+        farm.pushDirectly();
+        farm.submitChange("provider", "app", "lib");
+        farm.submitChange("consumer", "app");
+        farm.pushDirectly("lib");
+        farm.runMinutes(90);
+        farm.setModel(healthyModel);
+        farm.runMinutes(90);
+
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("provider", "consumer");
+    }
+
+    @Test
+    void changeWithoutAFailureOfItsOwnWinsItsConflict() {
+        VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 2, 2);
+        Set<String> conflict = Set.of("earlier", "later");
+        farm.setModel(run -> {
+            if (run.tree().contains("earlier") && !run.tree().contains("later")) {
+                return new VirtualFarm.Result(PASS.report(), Duration.ofMinutes(30));
+            }
+            boolean fails = run.tree().containsAll(conflict) || run.tree().stream().anyMatch(id -> id.startsWith("defective"));
+            return fails ? new VirtualFarm.Result(VirtualFarm.createFailure("app").report(), PASS.duration()) : PASS;
+        });
+        for (String id : List.of("valid-1", "defective-1", "defective-2", "valid-2", "defective-3", "defective-4")) {
+            farm.submitChange(id, "app");
+            farm.runMinutes(3);
+        }
+        farm.submitChange("earlier", "app");
+        farm.submitChange("later", "app");
+        farm.runMinutes(70);
+
+        assertThat(farm.listChanges(FinalState.LANDED)).contains("earlier").doesNotContain("later");
+    }
+
+    @Test
+    void workersThatLoseEveryBuildAreQuarantined() {
+        VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 3, 2);
+        farm.setModel(run -> run.workerName().equals("worker-2") ? PASS : VirtualFarm.INFRASTRUCTURE_ERROR);
+        for (int index = 0; index < 8; index++) {
+            farm.submitChange("c" + index, "t" + index);
+            farm.runMinutes(2);
+        }
+
+        assertThat(farm.queue.getAttribution().getQuarantines()).containsOnlyKeys("worker-0", "worker-1");
+    }
+
+    @Test
+    void changeThatArrivesWithoutCapacityNeedsThePassesOfAnIdleQueue() {
+        VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 1, 16);
+        farm.applyCommand(new Control.SetWorkerDrained("worker-0", true, "admin"));
+        farm.submitChange("only", "app");
+        farm.runSeconds(5);
+        farm.applyCommand(new Control.SetWorkerDrained("worker-0", false, "admin"));
+        farm.runSeconds(1);
+
+        assertThat(farm.queue.findPendingChange(new ChangeId("only")).getRequiredPassCount()).isEqualTo(3);
+    }
+
+    @Test
+    void lowerBudgetCancelsNoBuild() {
+        VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 1, 300);
+        farm.submitChanges("c", 60, 2);
+        farm.runSeconds(20);
+        int cancelCount = farm.listEvents(LogEvent.BuildCancelRequested.class).size();
+
+        farm.applyCommand(new Control.SetBudget(0, "admin"));
+        farm.runMinutes(4);
+
+        assertThat(farm.listEvents(LogEvent.BuildCancelRequested.class)).hasSize(cancelCount);
+    }
+}
