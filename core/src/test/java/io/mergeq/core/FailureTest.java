@@ -1,6 +1,5 @@
 package io.mergeq.core;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.AttributionCommand;
@@ -14,6 +13,7 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.core.queue.VerdictRules;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

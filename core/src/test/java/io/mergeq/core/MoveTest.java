@@ -143,7 +143,10 @@ class MoveTest {
     @Test
     void changeThatArrivesDuringARoundIsPassedInOnlyTwoRounds() {
         long roundMs = MoveLimit.ROUND_DURATION_MS;
-        MoveLimit limit = MoveLimit.EMPTY.withMove(0, 2, RulesVersion.LATEST).withMove(1, 4, RulesVersion.LATEST).withMove(roundMs, 5, RulesVersion.LATEST);
+        MoveLimit limit = MoveLimit.EMPTY
+                .withMove(0, 2, RulesVersion.LATEST)
+                .withMove(1, 4, RulesVersion.LATEST)
+                .withMove(roundMs, 5, RulesVersion.LATEST);
 
         assertThat(limit.computeBarrier(2 * roundMs)).isEqualTo(4);
     }

@@ -1,6 +1,5 @@
 package io.mergeq.core;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Command;
@@ -15,6 +14,7 @@ import io.mergeq.core.queue.Verdict;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SubmissionTest {

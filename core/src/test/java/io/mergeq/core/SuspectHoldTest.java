@@ -114,7 +114,11 @@ class SuspectHoldTest {
 
         assertThat(queue.getView().getMainline().getHeldChanges()).isEmpty();
         assertThat(queue.getDependencies("grandchild")).containsExactly("suspect", "child");
-assertThat(queue.getView().findPendingChange(new ChangeId("suspect")).getHoldHistory().suspectCount()).isEqualTo(2);
+        assertThat(queue.getView()
+                        .findPendingChange(new ChangeId("suspect"))
+                        .getHoldHistory()
+                        .suspectCount())
+                .isEqualTo(2);
     }
 
     @Test

@@ -1,13 +1,13 @@
 package io.mergeq.coordinator.control;
 
-import io.mergeq.protocol.storage.CommandBatch;
-import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.protocol.storage.CommandBatch;
 import java.util.HashMap;
 import java.util.List;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.ChangeId;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,8 +29,13 @@ final class OversizedStacks {
         if (rulesVersion >= RulesVersion.V4 || !inheritsTooManyTargets(entry.commands())) {
             return entry;
         }
-        LOGGER.warn("Rejecting the stack children of a logged batch, because they inherit more than {} targets", MAX_INHERITED_TARGETS);
-        return new CommandBatch(entry.timeMs(), entry.commands().stream().map(OversizedStacks::replaceParent).toList(), entry.suspicionBlocksRenewal());
+        LOGGER.warn(
+                "Rejecting the stack children of a logged batch, because they inherit more than {} targets",
+                MAX_INHERITED_TARGETS);
+        return new CommandBatch(
+                entry.timeMs(),
+                entry.commands().stream().map(OversizedStacks::replaceParent).toList(),
+                entry.suspicionBlocksRenewal());
     }
 
     private static boolean inheritsTooManyTargets(List<Command> commands) {
@@ -40,7 +45,9 @@ final class OversizedStacks {
             if (command instanceof Command.SubmitChange submit && inheritedCount <= MAX_INHERITED_TARGETS) {
                 ChangeSpec spec = submit.submission().spec();
                 List<String> parentTargets = targetsById.getOrDefault(spec.parent(), List.of());
-                List<String> targets = parentTargets.isEmpty() ? spec.targets() : spec.withAdditionalTargets(parentTargets).targets();
+                List<String> targets = parentTargets.isEmpty()
+                        ? spec.targets()
+                        : spec.withAdditionalTargets(parentTargets).targets();
                 inheritedCount += Math.max(0, targets.size() - spec.targets().size());
                 targetsById.putIfAbsent(spec.id(), targets);
             }
@@ -50,13 +57,17 @@ final class OversizedStacks {
 
     /** No change has the id {@link ChangeId#MAINLINE}, so the command keeps its index and is rejected for its parent. */
     private static Command replaceParent(Command command) {
-        if (!(command instanceof Command.SubmitChange submit) || submit.submission().spec().parent() == null) {
+        if (!(command instanceof Command.SubmitChange submit)
+                || submit.submission().spec().parent() == null) {
             return command;
         }
         Submission submission = submit.submission();
         ChangeSpec spec = submission.spec();
         return new Command.SubmitChange(new Submission(
-                new ChangeSpec(spec.id(), spec.author(), spec.title(), spec.targets(), spec.linesChanged(), ChangeId.MAINLINE),
-                submission.payload(), submission.submitter(), submission.contentDigest()));
+                new ChangeSpec(
+                        spec.id(), spec.author(), spec.title(), spec.targets(), spec.linesChanged(), ChangeId.MAINLINE),
+                submission.payload(),
+                submission.submitter(),
+                submission.contentDigest()));
     }
 }

@@ -71,7 +71,9 @@ public final class QueueReplica {
 
     public void applyEntries(List<CommittedEntry<Proposal>> entries) {
         for (CommittedEntry<Proposal> committed : entries) {
-            CommandBatch entry = OversizedStacks.rejectOversizedStacks(CommandBatchCodec.decodeEntry(committed.data().toByteArray()), store.getView().getRulesVersion());
+            CommandBatch entry = OversizedStacks.rejectOversizedStacks(
+                    CommandBatchCodec.decodeEntry(committed.data().toByteArray()),
+                    store.getView().getRulesVersion());
             clock.observeTime(entry.timeMs());
             suspicionTimers.observeEntry(committed.index(), committed.term(), entry.suspicionBlocksRenewal());
             long previousTimeMs = store.getView().getTimeMs();

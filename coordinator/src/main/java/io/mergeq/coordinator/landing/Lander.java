@@ -213,7 +213,7 @@ public final class Lander {
 
     private StepResult finishIntent(LandingIntent intent, LandingState state) throws IOException {
         // The mirror may lack the commits of another lander.
-        boolean isOwnIntent = intent.equals(checkedIntent);
+
         IntentOutcome outcome = decideIntent(intent, state);
         if (!minPushInterval.isZero()) {
             int pushCount = outcome.kind() == IntentOutcome.Kind.LANDED ? 1 : PUSHES_PER_REFUSAL;
@@ -223,10 +223,7 @@ public final class Lander {
         if (outcome.kind() == IntentOutcome.Kind.LANDED) {
             isolation.recordLanding(changes);
             reportRemoteError(state, isolation.describeProblem());
-            queue.executeCommand(new MainlineCommand.CompleteLanding(intent.id()));
-            if (isOwnIntent) {
-                recorder.synchronizeJobs(state, intent.getTipCommit());
-            }
+            recorder.recordLanding(state, intent);
             return StepResult.RESOLVED;
         }
         queue.executeCommand(new MainlineCommand.AbandonLanding(intent.id(), outcome.message()));

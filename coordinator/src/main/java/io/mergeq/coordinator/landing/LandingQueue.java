@@ -2,9 +2,11 @@ package io.mergeq.coordinator.landing;
 
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -24,6 +26,9 @@ public interface LandingQueue {
     /** Commits {@code command}, and returns whether the state machine accepted it. */
     boolean executeCommand(MainlineCommand command);
 
+    /** Commits {@code commands} so that no other command comes between them. */
+    void executeCommands(List<MainlineCommand> commands);
+
     /** Adapts {@code service}. {@code submissionsById} is called only on the state thread. */
     static LandingQueue of(QueueService service, Function<ChangeId, @Nullable Submission> submissionsById) {
         return new LandingQueue() {
@@ -36,6 +41,11 @@ public interface LandingQueue {
             @Override
             public boolean executeCommand(MainlineCommand command) {
                 return awaitResult(service.executeCommand(command)).isEmpty();
+            }
+
+            @Override
+            public void executeCommands(List<MainlineCommand> commands) {
+                awaitResult(service.executeCommands(List.<Command>copyOf(commands)));
             }
         };
     }

@@ -5,6 +5,7 @@ import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.ledger.RequiredJob;
+import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.PendingChange;
@@ -14,6 +15,7 @@ import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.JobFile;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +102,22 @@ public final class MainlineRecorder {
         }
         queue.executeCommand(command);
         return false;
+    }
+
+    /** Completes {@code intent} together with its edit of the jobs, so that no change fails on the results of the old ones. */
+    void recordLanding(LandingState state, LandingIntent intent) {
+        List<MainlineCommand> commands = new ArrayList<>(List.of(new MainlineCommand.CompleteLanding(intent.id())));
+        try {
+            List<RequiredJob> jobs = repository.readJobs(intent.getTipCommit());
+            MainlineCommand requirement = new MainlineCommand.RequireJobs(intent.getTipCommit(), jobs);
+            if (!jobs.equals(state.jobs()) && RulesVersion.findRejection(requirement, state.rulesVersion()) == null) {
+                commands.add(requirement);
+            }
+        } catch (ConfigException | GitException e) {
+            // The next synchronizeJobs reports it, and nothing lands before that succeeds.
+            LOGGER.debug("Cannot read the jobs of {}", intent.getTipCommit(), e);
+        }
+        queue.executeCommands(commands);
     }
 
     private boolean commitUpdate(MainlineUpdate update, long expectedSequence) {

@@ -1,32 +1,37 @@
 package io.mergeq.coordinator.control;
 
-import org.junit.jupiter.api.Test;
-import io.mergeq.protocol.storage.CommandBatch;
-import io.mergeq.core.command.Command;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.RulesVersion;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.InMemoryChangeHistory;
 import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.queue.ChangeSpec;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.protocol.storage.CommandBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class OversizedStacksTest {
     @Test
     void keepsABatchThatAnEarlierReleaseMayHaveAcknowledged() {
         CommandBatch entry = createBatch(110);
 
-        assertThat(OversizedStacks.rejectOversizedStacks(entry, RulesVersion.V3)).isSameAs(entry);
+        assertThat(OversizedStacks.rejectOversizedStacks(entry, RulesVersion.V3))
+                .isSameAs(entry);
     }
 
     @Test
     void rejectsTheChildrenOfABatchThatNoReplicaCanApply() {
         QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory(), RulesVersion.V3);
 
-        OversizedStacks.rejectOversizedStacks(createBatch(1_000), RulesVersion.V3).commands().forEach(command -> machine.applyCommand(0, command));
+        OversizedStacks.rejectOversizedStacks(createBatch(1_000), RulesVersion.V3)
+                .commands()
+                .forEach(command -> machine.applyCommand(0, command));
 
         assertThat(machine.getView().getPendingChanges()).hasSize(1);
     }
@@ -35,9 +40,13 @@ class OversizedStacksTest {
         List<Command> commands = new ArrayList<>();
         for (int index = 0; index < changeCount; index++) {
             String id = "c" + index;
-            List<String> targets = IntStream.range(0, 200).mapToObj(target -> id + ":" + target).toList();
-            ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", targets, 1, index == 0 ? null : new ChangeId("c" + (index - 1)));
-            commands.add(new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "author", id)));
+            List<String> targets = IntStream.range(0, 200)
+                    .mapToObj(target -> id + ":" + target)
+                    .toList();
+            ChangeSpec spec = new ChangeSpec(
+                    new ChangeId(id), "author", "", targets, 1, index == 0 ? null : new ChangeId("c" + (index - 1)));
+            commands.add(
+                    new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "author", id)));
         }
         return new CommandBatch(0, commands);
     }

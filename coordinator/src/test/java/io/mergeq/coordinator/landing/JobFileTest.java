@@ -6,6 +6,7 @@ import io.mergeq.core.RulesVersion;
 import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.VerdictRules;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.JobFile;
 import io.mergeq.git.landing.MainlineInspector;
@@ -151,6 +152,21 @@ class JobFileTest {
         return queue.getView().getLedger().getJobs().selectJobs(List.of(target)).stream()
                 .map(RequiredJob::name)
                 .toList();
+    }
+
+    @Test
+    void changeBehindAnEditDoesNotFailOnTheOldJobs() throws IOException {
+        submitJobs(JOBS);
+        queue.submitChange("after", "z/file", "defect");
+        queue.runBuilds("edit");
+        for (int count = 0; count < VerdictRules.MAX_MATCHING_FAILURES; count++) {
+            queue.runBuilds("after");
+        }
+
+        queue.runLander();
+
+        queue.assertLanded("edit");
+        assertThat(queue.getChange("after").getConclusiveBuilds()).isEmpty();
     }
 
     private void submitJobs(String text) throws IOException {

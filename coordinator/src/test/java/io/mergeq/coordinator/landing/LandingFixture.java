@@ -331,6 +331,14 @@ final class LandingFixture implements LandingQueue {
         return applyCommand(command) == null;
     }
 
+    @Override
+    public void executeCommands(List<MainlineCommand> commands) {
+        actionBeforeNextCommand.run();
+        actionBeforeNextCommand = () -> {};
+        commands.forEach(command -> attribution.observeTransition(machine.applyCommand(nowMs, command)));
+        attribution.planRound(nowMs).stream().findFirst().ifPresent(this::applyCommand);
+    }
+
     private BuildReport runBuild(BuildRequest request) throws IOException {
         ApplyResult result =
                 new ChangeApplier(workerMirror).applyChanges(request.mainlineCommit(), request.changes(), 0);

@@ -6,9 +6,11 @@ import io.mergeq.coordinator.landing.LandingCheck;
 import io.mergeq.coordinator.landing.LandingGuard;
 import io.mergeq.coordinator.landing.LandingQueue;
 import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.command.MainlineCommand;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 
 /** Runs the production {@link Lander} in one coordinator process, for as long as that believes that it leads. */
@@ -46,6 +48,11 @@ final class SimulatedLander implements LandingQueue {
     @Override
     public boolean executeCommand(MainlineCommand command) {
         return coroutine.awaitResult(service.executeCommand(command)).isEmpty();
+    }
+
+    @Override
+    public void executeCommands(List<MainlineCommand> commands) {
+        coroutine.awaitResult(service.executeCommands(List.<Command>copyOf(commands)));
     }
 
     private void runSteps() {

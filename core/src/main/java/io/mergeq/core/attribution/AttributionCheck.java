@@ -69,7 +69,16 @@ public record AttributionCheck(
 
     /** The job of a check may have moved to another worker, which the finished {@code spec} names. */
     AttributionCheck withPass(BuildSpec spec, long timeMs) {
-        return new AttributionCheck(build, purpose, spec.workerName(), fundedAtMs, targets, trigger, job, spec.session().isJobSession(), timeMs);
+        return new AttributionCheck(
+                build,
+                purpose,
+                spec.workerName(),
+                fundedAtMs,
+                targets,
+                trigger,
+                job,
+                spec.session().isJobSession(),
+                timeMs);
     }
 
     /** Returns whether this check builds one of {@code otherTargets}, or before rules version 4 all of them. */

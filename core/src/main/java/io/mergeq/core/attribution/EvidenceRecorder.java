@@ -43,7 +43,8 @@ public final class EvidenceRecorder implements Attributor {
         if (build.getRecord().result() == BuildResult.PASSED) {
             recordPass(build);
             if (check != null) {
-                recordPassedCheck(state.rulesVersion >= RulesVersion.V4 ? check.withPass(build.getSpec(), state.timeMs) : check);
+                recordPassedCheck(
+                        state.rulesVersion >= RulesVersion.V4 ? check.withPass(build.getSpec(), state.timeMs) : check);
                 attribution.failedChecks.removeIf(failure -> failure.isSupersededBy(check));
             }
         } else if (check != null

@@ -1,11 +1,11 @@
 package io.mergeq.core.attribution;
 
-import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.PendingChange;
@@ -77,8 +77,9 @@ public final class FailureConfirmation {
         this.failures = countedLosses.isEmpty()
                 ? listOwnFailures()
                 : countedLosses.stream().map(BuildFailure::of).toList();
-        this.firstFailures = failures.stream().filter(failure -> !isRefuted(failure)).toList();
-this.losses = state.rulesVersion >= RulesVersion.V4 ? countedLosses : List.of();
+        this.firstFailures =
+                failures.stream().filter(failure -> !isRefuted(failure)).toList();
+        this.losses = state.rulesVersion >= RulesVersion.V4 ? countedLosses : List.of();
     }
 
     public boolean isConfirmed() {
@@ -86,7 +87,9 @@ this.losses = state.rulesVersion >= RulesVersion.V4 ? countedLosses : List.of();
         if (!losses.isEmpty()) {
             return areLossesConfirmed(baselines);
         }
-        return baselines.stream().filter(baseline -> !mayBeTransientTimeout(baseline)).anyMatch(baseline -> isIsolatedFailure(baseline)
+        return baselines.stream()
+                .filter(baseline -> !mayBeTransientTimeout(baseline))
+                .anyMatch(baseline -> isIsolatedFailure(baseline)
                         || streamRepeatedFailures(baseline).anyMatch(failure -> ranOnTrustedWorker(failure, baseline)));
     }
 
@@ -148,7 +151,8 @@ this.losses = state.rulesVersion >= RulesVersion.V4 ? countedLosses : List.of();
         if (!record.isTimeout() || baseline.failure.isCoveredBy(baseline.check)) {
             return false;
         }
-        long spanMs = failures.get(failures.size() - 1).getFinishedAtMs() - failures.get(0).getFinishedAtMs();
+        long spanMs = failures.get(failures.size() - 1).getFinishedAtMs()
+                - failures.get(0).getFinishedAtMs();
         return spanMs < Math.max(MIN_TIMEOUT_SPAN_MS, TIMEOUTS_PER_SPAN * record.getDurationMs());
     }
 
@@ -188,7 +192,9 @@ this.losses = state.rulesVersion >= RulesVersion.V4 ? countedLosses : List.of();
     /** Returns whether, from rules version 4 on, the tree of {@code failure} has turned out wrong on each target that may have failed. */
     private boolean isRefuted(BuildFailure failure) {
         BuildRecord record = failure.build().getRecord();
-        return state.rulesVersion >= RulesVersion.V4 && record.isContradicted() && failure.namedTargets().stream().allMatch(record::isContradictedOn);
+        return state.rulesVersion >= RulesVersion.V4
+                && record.isContradicted()
+                && failure.namedTargets().stream().allMatch(record::isContradictedOn);
     }
 
     /** Returns whether the tree of {@code failure} holds a dependency on its targets that has not landed. */
@@ -210,7 +216,8 @@ this.losses = state.rulesVersion >= RulesVersion.V4 ? countedLosses : List.of();
     }
 
     private List<Baseline> listBaselines(Collection<AttributionCheck> checks) {
-        return firstFailures.stream().filter(failure -> !state.attribution.hasMainlineFaultOn(failure.getTargets()))
+        return firstFailures.stream()
+                .filter(failure -> !state.attribution.hasMainlineFaultOn(failure.getTargets()))
                 .flatMap(failure -> Stream.concat(
                         checks.stream()
                                 .filter(failure::isCoveredBy)
@@ -272,7 +279,11 @@ this.losses = state.rulesVersion >= RulesVersion.V4 ? countedLosses : List.of();
     private List<BuildFailure> listFailuresWithChange() {
         if (failuresWithChange == null) {
             failuresWithChange = VerdictRules.streamFailedBuildsWith(change)
-                    .map(BuildFailure::of).filter(failure -> !isRefuted(failure)).toList(); } return failuresWithChange;
+                    .map(BuildFailure::of)
+                    .filter(failure -> !isRefuted(failure))
+                    .toList();
+        }
+        return failuresWithChange;
     }
 
     /** An outage also fails the builds that already run, so {@code check} or another pass must have run between their ends. */

@@ -13,14 +13,21 @@ import java.util.List;
  * @param awaitedChanges the possible prerequisites for which the latest failure did not count. It is empty if there was no such
  *     failure, or more than {@link #MAX_AWAITED_CHANGES} of them
  */
-public record HoldHistory(long firstSequence, long heldAtMs, int retryCount, int suspectCount, List<ChangeId> awaitedChanges) {
+public record HoldHistory(
+        long firstSequence, long heldAtMs, int retryCount, int suspectCount, List<ChangeId> awaitedChanges) {
     static final int MAX_AWAITED_CHANGES = 32;
 
     public HoldHistory {
         awaitedChanges = awaitedChanges.size() > MAX_AWAITED_CHANGES ? List.of() : List.copyOf(awaitedChanges);
     }
 
-    HoldHistory withHold(long timeMs, HoldReason reason) { return new HoldHistory(firstSequence, timeMs, retryCount, suspectCount + (reason == HoldReason.SUSPECTED ? 1 : 0), awaitedChanges);
+    HoldHistory withHold(long timeMs, HoldReason reason) {
+        return new HoldHistory(
+                firstSequence,
+                timeMs,
+                retryCount,
+                suspectCount + (reason == HoldReason.SUSPECTED ? 1 : 0),
+                awaitedChanges);
     }
 
     HoldHistory withRetry() {

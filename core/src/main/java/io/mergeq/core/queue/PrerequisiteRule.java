@@ -32,7 +32,9 @@ final class PrerequisiteRule {
             return failed.reason() == FailureReason.BUILD_FAILED ? candidates.toList() : List.of();
         }
         List<PendingChange> missingChanges = candidates
-                .filter(other -> !(isHeldWithoutBound(other) && mustReportFailure(state, change, failed))).filter(other -> failed.reason() != FailureReason.PARENT_NOT_LANDED && !change.getSpec().getSharedTargets(other.getSpec()).isEmpty())
+                .filter(other -> !(isHeldWithoutBound(other) && mustReportFailure(state, change, failed)))
+                .filter(other -> failed.reason() != FailureReason.PARENT_NOT_LANDED
+                        && !change.getSpec().getSharedTargets(other.getSpec()).isEmpty())
                 .sorted(PendingChange.ACCEPTANCE_ORDER)
                 .collect(Collectors.toCollection(ArrayList::new));
         if (!missingChanges.isEmpty()) {
@@ -52,7 +54,8 @@ final class PrerequisiteRule {
      */
     private static boolean mustReportFailure(QueueState state, PendingChange change, Verdict.Failed failed) {
         return VerdictRules.findEligiblePass(change) != null
-                || (failed.reason() != FailureReason.BUILD_FAILED && change.getHoldHistory().retryCount() > 0
+                || (failed.reason() != FailureReason.BUILD_FAILED
+                        && change.getHoldHistory().retryCount() > 0
                         && state.attribution.hasBreakageOn(change.getSpec().targets()));
     }
 

@@ -32,7 +32,9 @@ public final class SubmissionManager {
     /** Rejects a new change whose request is small, but whose inherited targets would exhaust the heap. */
     public void requireBoundedInheritance(ChangeSpec spec) throws CommandRejectedException {
         PendingChange parent = spec.parent() == null ? null : state.findUndecidedChange(spec.parent());
-        if (parent != null && state.rulesVersion >= RulesVersion.V4 && state.getPendingTargetCount() + parent.getSpec().targets().size() > MAX_PENDING_TARGET_COUNT
+        if (parent != null
+                && state.rulesVersion >= RulesVersion.V4
+                && state.getPendingTargetCount() + parent.getSpec().targets().size() > MAX_PENDING_TARGET_COUNT
                 && !spec.affectsAllTargets()
                 && !parent.getSpec().affectsAllTargets()
                 && !parent.getSpec().targets().stream().allMatch(spec::listsTarget)

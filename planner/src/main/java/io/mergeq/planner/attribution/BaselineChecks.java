@@ -169,7 +169,8 @@ final class BaselineChecks implements Monitor {
         return !BuildFailure.hasFailedCommand(failure.build())
                 && (queue.getLedger().findSession(failure.build().getSpec().session()) == null
                         || BuildFailure.listFailures(failure.build().getHead()).stream()
-                                .anyMatch(other -> !BuildFailure.hasFailedCommand(other.build()) && usableChecks.stream().anyMatch(other::isCoveredBy)));
+                                .anyMatch(other -> !BuildFailure.hasFailedCommand(other.build())
+                                        && usableChecks.stream().anyMatch(other::isCoveredBy)));
     }
 
     /** During an outage the failures are discarded, but the checks still show its extent. */

@@ -5,6 +5,7 @@ import io.mergeq.core.RulesVersion;
 import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.attribution.AttributionView;
 import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.attribution.Fault;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.Build;
@@ -32,6 +33,9 @@ final class HoldRetries implements Monitor {
     private static final int FIRST_DELAY_BUILD_DURATIONS = 2;
     private static final int BACKOFF_FACTOR = 4;
 
+    /** A retry behind the fix would land ahead of earlier held changes, so a possible repair postpones it by this many first delays. */
+    private static final int REPAIR_DELAY_FACTOR = 8;
+
     /** The time in which an operator can undo a force-push. A change that still does not merge then fails. */
     private static final long REWRITE_CONFLICT_DELAY_MS = 24 * 3_600_000;
 
@@ -43,6 +47,9 @@ final class HoldRetries implements Monitor {
     private final CheckFunder checks;
     private long reviewedAtMs = Long.MIN_VALUE;
     private long nextRetryAtMs = Long.MIN_VALUE;
+
+    /** The last build that was funded before the broken targets were last modified. */
+    private long lastOutdatedBuildId;
 
     HoldRetries(QueueView queue, CheckFunder checks) {
         this.queue = queue;
@@ -57,6 +64,9 @@ final class HoldRetries implements Monitor {
 
     @Override
     public void observeEvent(QueueEvent event) {
+        if (attribution.hasMainlineFaultOn(RecoveryChecks.listModifiedTargets(event))) {
+            lastOutdatedBuildId = queue.getLastBuildId();
+        }
         nextRetryAtMs = Long.MIN_VALUE;
     }
 
@@ -77,9 +87,10 @@ final class HoldRetries implements Monitor {
                 || queue.getLedger().streamActiveSessions().findAny().isEmpty()) {
             return;
         }
+        long repairDelayMs = isRepairPossible() ? Math.min(MAX_DELAY_MS, REPAIR_DELAY_FACTOR * getFirstDelayMs()) : 0;
         List<PendingChange> dueChanges = new ArrayList<>();
         for (PendingChange change : heldChanges) {
-            long retryAtMs = computeRetryAtMs(change);
+            long retryAtMs = Math.min(computeRetryAtMs(change), Long.MAX_VALUE - repairDelayMs) + repairDelayMs;
             if (retryAtMs <= round.nowMs) {
                 dueChanges.add(change);
             } else {
@@ -104,6 +115,20 @@ final class HoldRetries implements Monitor {
         return reason.isCausedBySuspect() || reason == HoldReason.PARENT_HELD;
     }
 
+    private long getFirstDelayMs() {
+        return Math.max(MIN_DELAY_MS, FIRST_DELAY_BUILD_DURATIONS * attribution.getMeanPassDurationMs());
+    }
+
+    /** Returns whether a possible fix is in the queue, or has reached the mainline since the latest failed check. */
+    private boolean isRepairPossible() {
+        Fault fault = attribution.getMainlineFault();
+        return fault != null
+                && (fault.build().value() <= lastOutdatedBuildId
+                        || queue.getPendingChanges().stream()
+                                .anyMatch(change -> attribution.hasMainlineFaultOn(
+                                        change.getSpec().targets())));
+    }
+
     private long computeRetryAtMs(PendingChange change) {
         ChangeId parentId = change.getSpec().parent();
         PendingChange parent = parentId == null ? null : queue.findUndecidedChange(parentId);
@@ -111,7 +136,7 @@ final class HoldRetries implements Monitor {
             return Long.MAX_VALUE;
         }
         HoldHistory history = change.getHoldHistory();
-        long firstDelayMs = Math.max(MIN_DELAY_MS, FIRST_DELAY_BUILD_DURATIONS * attribution.getMeanPassDurationMs());
+        long firstDelayMs = getFirstDelayMs();
         long retryAtMs = history.heldAtMs()
                 + (long) Math.min(
                         (double) Math.max(MAX_DELAY_MS, firstDelayMs),

@@ -1,6 +1,5 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.attribution.AttributionCheck.Purpose;
@@ -14,6 +13,7 @@ import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class RecoveryChecks implements Monitor {
     private static final long MAX_FULL_CHECK_DELAY_MS = 24 * 3_600_000;
 
-private final QueueView queue;
+    private final QueueView queue;
     private final AttributionView attribution;
     private final OutageMonitor outages;
     private final CheckFunder checks;
@@ -80,11 +80,15 @@ private final QueueView queue;
             checkFailedAtMs = queue.getTimeMs();
             failedWorkers.add(build.getSpec().workerName());
             firstTargetIndex += check.targets().size();
-            }
- if (check.affectsAllTargets() && build.getRecord().isTimeout()) {
-    fullCheckDelayMs = Math.min(MAX_FULL_CHECK_DELAY_MS, Math.max(2 * fullCheckDelayMs, build.getRecord().getDurationMs()));
-    nextFullCheckAtMs = queue.getTimeMs() + fullCheckDelayMs;
- } else if (check.affectsAllTargets() && build.getRecord().result() == BuildResult.PASSED) { fullCheckDelayMs = 0; }
+        }
+        if (check.affectsAllTargets() && build.getRecord().isTimeout()) {
+            fullCheckDelayMs = Math.min(
+                    MAX_FULL_CHECK_DELAY_MS,
+                    Math.max(2 * fullCheckDelayMs, build.getRecord().getDurationMs()));
+            nextFullCheckAtMs = queue.getTimeMs() + fullCheckDelayMs;
+        } else if (check.affectsAllTargets() && build.getRecord().result() == BuildResult.PASSED) {
+            fullCheckDelayMs = 0;
+        }
         if (failure != null) {
             pausedUntilMs = queue.getTimeMs() + CheckFunder.MIN_BACKOFF_MS;
         }
@@ -94,13 +98,21 @@ private final QueueView queue;
     public void observeEvent(QueueEvent event) {
         if (event instanceof AttributionEvent.WorkerReinstated reinstated) {
             testEndTimesMs.remove(reinstated.workerName());
-        } else if (event instanceof MainlineEvent.MainlineUpdated updated) {
-            
-            observeModification(updated.update().targets());
-        } else if (event instanceof QueueEvent.ChangeResolved resolved
-                && resolved.outcome().isLanded()) {
-            observeModification(resolved.outcome().spec().targets());
+        } else if (attribution.hasMainlineFaultOn(listModifiedTargets(event))) {
+            lastOutdatedBuildId = queue.getLastBuildId();
+            checkFailedAtMs = Long.MIN_VALUE;
         }
+    }
+
+    /** Returns the targets that {@code event} modifies on the mainline. */
+    static List<String> listModifiedTargets(QueueEvent event) {
+        if (event instanceof MainlineEvent.MainlineUpdated updated) {
+            return updated.update().targets();
+        }
+        return event instanceof QueueEvent.ChangeResolved resolved
+                        && resolved.outcome().isLanded()
+                ? resolved.outcome().spec().targets()
+                : List.of();
     }
 
     @Override
@@ -137,13 +149,6 @@ private final QueueView queue;
         List<String> targets = new ArrayList<>(fault.targets());
         Collections.rotate(targets, -firstTargetIndex);
         checks.fundCheck(round, Purpose.RECOVERY, targets, fault.trigger(), fault.job(), failedWorkers);
-    }
-
-    private void observeModification(List<String> targets) {
-        if (attribution.hasMainlineFaultOn(targets)) {
-            lastOutdatedBuildId = queue.getLastBuildId();
-            checkFailedAtMs = Long.MIN_VALUE;
-        }
     }
 
     /** While changes are held, the checks overlap, so that one starts soon after the recovery. */

@@ -1,19 +1,22 @@
 package io.mergeq.verification.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.api.events.LogEvent;
+import io.mergeq.core.command.Control;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalState;
 import io.mergeq.planner.Policy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.util.Set;
-import java.util.List;
-import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.command.Control;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** A failure that has another cause counts neither against its change nor against its worker. */
 class FailureCauseTest {
-    private static final VirtualFarm.Result PASS = new VirtualFarm.Result(VirtualFarm.PASS.report(), Duration.ofSeconds(30));
+    private static final VirtualFarm.Result PASS =
+            new VirtualFarm.Result(VirtualFarm.PASS.report(), Duration.ofSeconds(30));
 
     @Test
     void workersThatNeverPassedDoNotConfirmAFailure() {
@@ -21,7 +24,8 @@ class FailureCauseTest {
         farm.applyCommand(new Control.SetBudget(2, "admin"));
         farm.setModel(run -> run.workerName().equals("worker-2") ? PASS : VirtualFarm.FAST_FAILURE);
         farm.submitChange("valid", "app");
-        while (farm.queue.getAttribution().getRunningChecks().stream().noneMatch(check -> check.workerName().equals("worker-2"))) {
+        while (farm.queue.getAttribution().getRunningChecks().stream()
+                .noneMatch(check -> check.workerName().equals("worker-2"))) {
             farm.runSeconds(1);
         }
         farm.applyCommand(new Control.SetWorkerDrained("worker-2", true, "admin"));
@@ -35,8 +39,12 @@ class FailureCauseTest {
     @Test
     void changeWaitsForAPrerequisiteThatIsHeldForTheMainline() {
         VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 2, 2);
-        Function<VirtualFarm.Run, VirtualFarm.Result> healthyModel = run -> run.tree().contains("consumer") && !run.tree().contains("provider") ? VirtualFarm.createFailure("app") : VirtualFarm.PASS;
-        farm.setModel(run -> run.targets().contains("lib") ? VirtualFarm.createFailure("lib") : healthyModel.apply(run));
+        Function<VirtualFarm.Run, VirtualFarm.Result> healthyModel =
+                run -> run.tree().contains("consumer") && !run.tree().contains("provider")
+                        ? VirtualFarm.createFailure("app")
+                        : VirtualFarm.PASS;
+        farm.setModel(
+                run -> run.targets().contains("lib") ? VirtualFarm.createFailure("lib") : healthyModel.apply(run));
         farm.pushDirectly();
         farm.submitChange("provider", "app", "lib");
         farm.submitChange("consumer", "app");
@@ -56,8 +64,11 @@ class FailureCauseTest {
             if (run.tree().contains("earlier") && !run.tree().contains("later")) {
                 return new VirtualFarm.Result(PASS.report(), Duration.ofMinutes(30));
             }
-            boolean fails = run.tree().containsAll(conflict) || run.tree().stream().anyMatch(id -> id.startsWith("defective"));
-            return fails ? new VirtualFarm.Result(VirtualFarm.createFailure("app").report(), PASS.duration()) : PASS;
+            boolean fails =
+                    run.tree().containsAll(conflict) || run.tree().stream().anyMatch(id -> id.startsWith("defective"));
+            return fails
+                    ? new VirtualFarm.Result(VirtualFarm.createFailure("app").report(), PASS.duration())
+                    : PASS;
         });
         for (String id : List.of("valid-1", "defective-1", "defective-2", "valid-2", "defective-3", "defective-4")) {
             farm.submitChange(id, "app");
@@ -91,7 +102,8 @@ class FailureCauseTest {
         farm.applyCommand(new Control.SetWorkerDrained("worker-0", false, "admin"));
         farm.runSeconds(1);
 
-        assertThat(farm.queue.findPendingChange(new ChangeId("only")).getRequiredPassCount()).isEqualTo(3);
+        assertThat(farm.queue.findPendingChange(new ChangeId("only")).getRequiredPassCount())
+                .isEqualTo(3);
     }
 
     @Test

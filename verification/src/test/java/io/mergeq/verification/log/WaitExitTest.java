@@ -1,30 +1,34 @@
 package io.mergeq.verification.log;
 
-import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.planner.Policy;
-import org.junit.jupiter.api.Test;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.command.AttributionCommand;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.mergeq.core.queue.PendingChange;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.mergeq.core.command.Control;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Arrays;
-import java.time.Duration;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.ChangeId;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.api.events.LogEvent;
+import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
+import io.mergeq.core.command.MainlineCommand;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.planner.Policy;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Each state in which a change waits has an exit that does not depend on that change. */
 class WaitExitTest {
-    private static final VirtualFarm.Result FAILURE = new VirtualFarm.Result(VirtualFarm.createFailure("app").report(), Duration.ofSeconds(5));
-    private static final VirtualFarm.Result PASS = new VirtualFarm.Result(VirtualFarm.PASS.report(), Duration.ofSeconds(30));
+    private static final VirtualFarm.Result FAILURE =
+            new VirtualFarm.Result(VirtualFarm.createFailure("app").report(), Duration.ofSeconds(5));
+    private static final VirtualFarm.Result PASS =
+            new VirtualFarm.Result(VirtualFarm.PASS.report(), Duration.ofSeconds(30));
 
     private VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 2, 8);
 
@@ -76,7 +80,9 @@ class WaitExitTest {
     void fixReturnsOnceTheTargetOnWhichItFailedIsRepaired() {
         farm.pushDirectly();
         farm.setModel(run -> {
-            String[] failedTargets = run.targets().stream().filter(target -> !run.tree().contains("fix-" + target)).toArray(String[]::new);
+            String[] failedTargets = run.targets().stream()
+                    .filter(target -> !run.tree().contains("fix-" + target))
+                    .toArray(String[]::new);
             return failedTargets.length == 0 ? VirtualFarm.PASS : VirtualFarm.createFailure(failedTargets);
         });
         farm.pushDirectly("app", "web");
@@ -93,8 +99,10 @@ class WaitExitTest {
     void checkThatExceedsTheTimeoutIsSplit(boolean isOneChange) {
         String[] targets = {"a", "b", "c", "d", "e", "f"};
         farm.pushDirectly();
-        farm.setModel(run -> VirtualFarm.limitDuration(run.tree().isEmpty() ? PASS.report() : VirtualFarm.FAST_FAILURE.report(),
-                Duration.ofSeconds(5L * run.targets().size()), Duration.ofSeconds(12)));
+        farm.setModel(run -> VirtualFarm.limitDuration(
+                run.tree().isEmpty() ? PASS.report() : VirtualFarm.FAST_FAILURE.report(),
+                Duration.ofSeconds(5L * run.targets().size()),
+                Duration.ofSeconds(12)));
         farm.pushDirectly(targets);
         if (isOneChange) {
             farm.submitChange("wide", targets);
@@ -139,10 +147,13 @@ class WaitExitTest {
     void testsOfQuarantinedWorkersLeaveTheOnlySlotToChanges() {
         farm = new VirtualFarm(Policy.DEFAULT, 3, 1);
         farm.applyCommand(new Control.SetBudget(1, "admin"));
-        farm.setModel(run -> run.workerName().equals("worker-0") ? PASS : new VirtualFarm.Result(FAILURE.report(), Duration.ofSeconds(65)));
+        farm.setModel(run -> run.workerName().equals("worker-0")
+                ? PASS
+                : new VirtualFarm.Result(FAILURE.report(), Duration.ofSeconds(65)));
         farm.submitChange("first", "app");
         for (String name : List.of("worker-1", "worker-2")) {
-            farm.applyCommand(new AttributionCommand.QuarantineWorker(name, new BuildId(1), List.of("app"), new ChangeId("first"), null));
+            farm.applyCommand(new AttributionCommand.QuarantineWorker(
+                    name, new BuildId(1), List.of("app"), new ChangeId("first"), null));
         }
         farm.runMinutes(2);
         farm.submitChange("second", "app");
@@ -166,7 +177,9 @@ class WaitExitTest {
     @Test
     void defectsThatNameNoTargetAreNoLastingOutage() {
         farm = new VirtualFarm(Policy.DEFAULT, 1, 4);
-        farm.setModel(run -> run.tree().stream().anyMatch(id -> id.startsWith("defective")) ? VirtualFarm.FAST_FAILURE : VirtualFarm.PASS);
+        farm.setModel(run -> run.tree().stream().anyMatch(id -> id.startsWith("defective"))
+                ? VirtualFarm.FAST_FAILURE
+                : VirtualFarm.PASS);
         farm.submitChange("valid", "t0");
         farm.runMinutes(11);
         farm.submitChanges("defective", 12, 12);
@@ -178,7 +191,8 @@ class WaitExitTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void timeoutThatTheMainlineHasTooCountsOnlyIfItLasts(boolean isLasting) {
-        farm.setModel(run -> VirtualFarm.limitDuration(PASS.report(), Duration.ofSeconds(4L * run.targets().size()), Duration.ofSeconds(6)));
+        farm.setModel(run -> VirtualFarm.limitDuration(
+                PASS.report(), Duration.ofSeconds(4L * run.targets().size()), Duration.ofSeconds(6)));
         farm.submitChange("wide", "a", "b");
         farm.runMinutes(1);
         if (!isLasting) {
@@ -186,7 +200,8 @@ class WaitExitTest {
         }
         farm.runMinutes(10);
 
-        assertThat(farm.listChanges(isLasting ? FinalState.FAILED : FinalState.LANDED)).containsExactly("wide");
+        assertThat(farm.listChanges(isLasting ? FinalState.FAILED : FinalState.LANDED))
+                .containsExactly("wide");
     }
 
     @Test
@@ -208,9 +223,23 @@ class WaitExitTest {
         farm.submitChange("fix", "app");
         farm.runSeconds(45);
 
-        farm.applyCommand(new MainlineCommand.RejectChange(new ChangeId("fix"), farm.queue.getMainline().getCommit(), FailureReason.PUSH_REJECTED, "declined"));
+        farm.applyCommand(new MainlineCommand.RejectChange(
+                new ChangeId("fix"), farm.queue.getMainline().getCommit(), FailureReason.PUSH_REJECTED, "declined"));
 
         assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("fix");
+    }
+
+    @Test
+    void retryDoesNotOvertakeAnEarlierHeldChange() {
+        breakMainline(/* followsPush= */ true);
+        farm.submitChange("later", "app");
+        farm.runSeconds(20);
+        farm.setModel(run ->
+                run.tree().contains("fix") ? new VirtualFarm.Result(PASS.report(), Duration.ofSeconds(25)) : FAILURE);
+        farm.submitChange("fix", "app");
+        farm.runMinutes(5);
+
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("fix", "feature", "later");
     }
 
     private void breakMainline(boolean followsPush) {
@@ -227,10 +256,14 @@ class WaitExitTest {
     private void assertFixLandsWithoutHold() {
         farm.runMinutes(5);
         assertThat(farm.listChanges(FinalState.LANDED)).startsWith("fix");
-        assertThat(farm.listEvents(LogEvent.ChangeHeld.class)).extracting(LogEvent.ChangeHeld::change).doesNotContain("fix");
+        assertThat(farm.listEvents(LogEvent.ChangeHeld.class))
+                .extracting(LogEvent.ChangeHeld::change)
+                .doesNotContain("fix");
     }
 
     private List<String> listHeldIds() {
-        return farm.queue.getMainline().getHeldChanges().stream().map(PendingChange::toString).toList();
+        return farm.queue.getMainline().getHeldChanges().stream()
+                .map(PendingChange::toString)
+                .toList();
     }
 }
