@@ -61,10 +61,13 @@ final class Prelude {
               fi;
               return "$status";
             };
+            mergeq_wait_for_sourced_jobs() {
+              local pid IFS=$'\\n'; for pid in $(jobs -p); do builtin wait "$pid" 2>/dev/null || :; done;
+            };
             wait() {
               local operand status=0 mergeq_operand mergeq_pid;
               while [ "${1-}" = -f ] || [ "${1-}" = -- ]; do shift; done;
-              if [ $# = 0 ]; then mergeq_wait_for_jobs all || status=$?;
+              if [ $# = 0 ]; then mergeq_wait_for_jobs all || status=$?; mergeq_wait_for_sourced_jobs;
               elif [ "$1" = -n ]; then mergeq_wait_for_next_job "$@" || status=$?;
               else
                 for operand; do

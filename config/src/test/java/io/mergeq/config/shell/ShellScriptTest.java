@@ -159,6 +159,8 @@ class ShellScriptTest {
                 "sleep 60 & trap \"kill $!\" EXIT",
                 "sleep 60 & trap 'kill -s KILL $(jobs -p)' EXIT; exit",
                 "sleep 60 & kill -9 %1; wait",
+                "test \"$(eval \"$(echo '{ sleep 0.3; printf a; } & wait')\"; printf b)\" = ab",
+                "sleep 60 & (wait); echo $(wait); kill $!",
                 "trap '[ -f /absent ] && false # comment' EXIT",
                 "true & true & sleep 0.2; wait %1 %2",
                 "sleep 60 & kill -SIGTERM -- $!",
