@@ -26,6 +26,7 @@ public final class CloneRefs {
     private final Mirror mirror;
     private final ReentrantLock lock = new ReentrantLock();
     private long listingStartNs = System.nanoTime();
+    private long branchListingStartNs = System.nanoTime();
     private String remoteTags = "";
     private volatile long nextVersionReadNs = System.nanoTime();
     private volatile @Nullable String defaultBranch;
@@ -61,7 +62,7 @@ public final class CloneRefs {
         return Optional.of(new TagVersion(computeDigest(lines), System.currentTimeMillis()));
     }
 
-    /** Makes the mirror's tags equal to the remote's, unless they are recent enough for {@code request}, whose commits it must have. */
+    /** Reads the remote's tags and default branch, unless they are recent enough for {@code request}, whose commits it must have. */
     public void fetchRefs(BuildRequest request) throws GitException {
         String mainlineCommit = Objects.requireNonNull(request.mainlineCommit());
         FetchedTags known = fetchedTags;
@@ -75,9 +76,11 @@ public final class CloneRefs {
         GitTask.runWithLock(lock, () -> {
             int generation = mirror.getGeneration();
             updateTags(listRemoteTags(requestNs));
-            if (defaultBranch == null) {
+            if (branchListingStartNs - requestNs <= 0) {
+                long startNs = System.nanoTime();
                 Matcher line = DEFAULT_BRANCH.matcher(mirror.listRemoteRefs("HEAD"));
                 defaultBranch = line.find() ? line.group(1) : null;
+                branchListingStartNs = startNs;
             }
             fetchedTags = new FetchedTags(
                     generation, computeDigest(getLocalTags().lines()), request.fundedAtMs(), mainlineCommit);

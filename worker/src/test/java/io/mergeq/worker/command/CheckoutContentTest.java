@@ -66,6 +66,17 @@ class CheckoutContentTest {
     }
 
     @Test
+    void followsARenameOfTheDefaultBranch() throws IOException {
+        try (ExecutorFixture fixture = createFixture("git for-each-ref --format='%(refname)' refs/heads")) {
+            assertThat(runBuild(fixture)).contains("refs/heads/main");
+
+            remote.getRemoteGit().runCommand("branch", "trunk", "main");
+            remote.getRemoteGit().runCommand("symbolic-ref", "HEAD", "refs/heads/trunk");
+            assertThat(runBuild(fixture)).contains("refs/heads/trunk");
+        }
+    }
+
+    @Test
     void listsManyTagsOnlyAfterASubmissionWithOthersOrADirectPush() throws IOException {
         GitChange change = remote.createBranch("a", Map.of("a", "1"));
         remote.getRemoteGit()
