@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.landing;
 
+import java.util.Set;
+import io.mergeq.config.ConfigException;
 import com.google.common.collect.Range;
 import io.mergeq.coordinator.landing.FailureIsolation.Evidence;
 import io.mergeq.core.command.MainlineCommand;
@@ -140,13 +142,20 @@ public final class Lander {
                 guard.checkMove(state.commit(), tip);
             }
             recorder.recordTip(state, tip);
-        } else if (!recorder.synchronizeJobs(state, tip)) {
             return StepResult.CONTINUE;
-        } else if (state.changes().isEmpty()) {
+        }
+        try {
+            if (!recorder.synchronizeJobs(state, tip)) {
+                return StepResult.CONTINUE;
+            }
+        } catch (ConfigException e) {
+            return beginRepairOfJobs(state, tip, e);
+        }
+        if (state.changes().isEmpty()) {
             polledAt = now;
             reportRemoteError(state, null);
             return StepResult.WAIT_FOR_EVENT;
-        } else {
+        }
             List<Submission> changes =
                     LandingOrder.omitChanges(state.changes(), check.findBlockedChanges(state.changes()));
             if (changes.isEmpty()) {
@@ -155,8 +164,22 @@ public final class Lander {
                 return StepResult.WAIT_FOR_EVENT;
             }
             return beginLanding(state, tip, isolation.selectChanges(changes));
+    }
+
+    /** Lands only a change that edits the invalid file. It has passed the jobs that were last valid. */
+    private StepResult beginRepairOfJobs(LandingState state, String tip, ConfigException error) throws IOException {
+        Set<ChangeId> blockedIds = state.changes().isEmpty() ? Set.of() : check.findBlockedChanges(state.changes());
+        for (Submission change : state.changes()) {
+            if (!blockedIds.contains(change.spec().id())
+                    && LandingOrder.isIndependent(change, state.changes())
+                    && selector.editsJobs(tip, change)) {
+                return beginLanding(state, tip, List.of(change));
+            }
         }
-        return StepResult.CONTINUE;
+        reportRemoteError(
+                state,
+                "only a repair of this file can land; make it urgent if other changes precede it: " + error.getMessage());
+        return StepResult.BACK_OFF;
     }
 
     private void delayLanding(Duration delay) {

@@ -83,15 +83,10 @@ public final class MainlineRecorder {
 
     /**
      * Returns whether the queue already requires the jobs of its recorded {@code tip}, and otherwise records them. It throws while
-     * they cannot be recorded, so that nothing lands without them.
+     * they cannot be recorded, so that nothing lands without them: a {@link ConfigException} if their file is invalid.
      */
     boolean synchronizeJobs(LandingState state, String tip) throws GitException {
-        List<RequiredJob> jobs;
-        try {
-            jobs = repository.readJobs(tip);
-        } catch (ConfigException e) {
-            throw new GitException("nothing lands until a direct push repairs " + e.getMessage());
-        }
+        List<RequiredJob> jobs = repository.readJobs(tip);
         if (jobs.equals(state.jobs())) {
             return true;
         }

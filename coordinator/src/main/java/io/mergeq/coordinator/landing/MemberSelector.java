@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.landing;
 
+import io.mergeq.git.ChangeApplier;
 import io.mergeq.config.ConfigException;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.MainlineCommand;
@@ -89,6 +90,12 @@ record MemberSelector(LandingQueue queue, LandingRepository repository) {
                     FailureReason.MERGE_CONFLICT,
                     "it would land content that was not built; rebase it and submit it again");
         }
+    }
+
+    boolean editsJobs(String tip, Submission change) throws GitException {
+        List<String> commits =
+                repository.createCommits(tip, List.of(change), ChangeApplier.TRIAL_TIME_S).commits();
+        return !commits.isEmpty() && repository.countCommitsBeforeJobEdit(tip, commits) == 0;
     }
 
     void rejectChange(ChangeId change, String tip, FailureReason reason, String message) {

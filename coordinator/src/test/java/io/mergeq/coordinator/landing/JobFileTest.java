@@ -2,6 +2,8 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.queue.ChangeSpec;
@@ -125,6 +127,23 @@ class JobFileTest {
         queue.runBuilds("change");
         queue.runLander();
         queue.assertLanded("change");
+    }
+
+    @Test
+    void onlyARepairLandsWhileTheFileIsInvalid() throws IOException {
+        queue.remote.pushToMainline(Map.of(JobFile.PATH, JOBS + "  - {name: lint}\n"));
+        queue.runStep();
+        queue.submitChange("other", "x/file", "1");
+        submitJobs(JOBS);
+        queue.runBuilds("other");
+        assertThat(queue.runStep()).isEqualTo(Lander.StepResult.BACK_OFF);
+
+        assertThat(queue.getMainline().getRemoteError()).contains("make it urgent");
+
+        queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("edit"), true, "admin"));
+        queue.runBuilds("edit");
+        queue.runLander();
+        queue.assertLanded("edit");
     }
 
     @Test

@@ -93,14 +93,16 @@ public final class JobFile {
         if (commits.isEmpty()) {
             return 0;
         }
-        List<RequiredJob> jobs = readDeclaredJobs(tip);
+        List<RequiredJob> jobs = jobsByCommit.get(tip);
         String editingCommits = git.runCommand(
                         "rev-list", "--first-parent", tip + ".." + commits.get(commits.size() - 1), "--", PATH)
                 .output();
         List<String> unchanged = commits.stream()
                 .takeWhile(commit -> !editingCommits.contains(commit))
                 .toList();
-        unchanged.forEach(commit -> jobsByCommit.put(commit, jobs));
+        if (jobs != null) {
+            unchanged.forEach(commit -> jobsByCommit.put(commit, jobs));
+        }
         return unchanged.size();
     }
 
