@@ -162,6 +162,11 @@ public final class QueueStateMachine implements SubmissionView {
         }
 
         @Override
+        public void visit(Command.RecordAlias alias) throws CommandRejectedException {
+            branches.recordAlias(alias);
+        }
+
+        @Override
         public void visit(Command.HoldSuspect hold) throws CommandRejectedException {
             verdicts.getHolds().holdSuspect(hold.change());
         }

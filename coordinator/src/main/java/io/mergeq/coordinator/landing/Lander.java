@@ -1,8 +1,7 @@
 package io.mergeq.coordinator.landing;
 
-import java.util.Set;
-import io.mergeq.config.ConfigException;
 import com.google.common.collect.Range;
+import io.mergeq.config.ConfigException;
 import io.mergeq.coordinator.landing.FailureIsolation.Evidence;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.mainline.LandingIntent;
@@ -21,6 +20,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -156,14 +156,13 @@ public final class Lander {
             reportRemoteError(state, null);
             return StepResult.WAIT_FOR_EVENT;
         }
-            List<Submission> changes =
-                    LandingOrder.omitChanges(state.changes(), check.findBlockedChanges(state.changes()));
-            if (changes.isEmpty()) {
-                delayLanding(POLL_INTERVAL);
-                reportRemoteError(state, null);
-                return StepResult.WAIT_FOR_EVENT;
-            }
-            return beginLanding(state, tip, isolation.selectChanges(changes));
+        List<Submission> changes = LandingOrder.omitChanges(state.changes(), check.findBlockedChanges(state.changes()));
+        if (changes.isEmpty()) {
+            delayLanding(POLL_INTERVAL);
+            reportRemoteError(state, null);
+            return StepResult.WAIT_FOR_EVENT;
+        }
+        return beginLanding(state, tip, isolation.selectChanges(changes));
     }
 
     /** Lands only a change that edits the invalid file. It has passed the jobs that were last valid. */
@@ -178,7 +177,8 @@ public final class Lander {
         }
         reportRemoteError(
                 state,
-                "only a repair of this file can land; make it urgent if other changes precede it: " + error.getMessage());
+                "only a repair of this file can land; make it urgent if other changes precede it: "
+                        + error.getMessage());
         return StepResult.BACK_OFF;
     }
 

@@ -1,6 +1,5 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.git.ChangeApplier;
 import io.mergeq.config.ConfigException;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.MainlineCommand;
@@ -10,6 +9,7 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ApplyResult;
+import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;
 import java.util.List;
 import java.util.Map;
@@ -93,8 +93,9 @@ record MemberSelector(LandingQueue queue, LandingRepository repository) {
     }
 
     boolean editsJobs(String tip, Submission change) throws GitException {
-        List<String> commits =
-                repository.createCommits(tip, List.of(change), ChangeApplier.TRIAL_TIME_S).commits();
+        List<String> commits = repository
+                .createCommits(tip, List.of(change), ChangeApplier.TRIAL_TIME_S)
+                .commits();
         return !commits.isEmpty() && repository.countCommitsBeforeJobEdit(tip, commits) == 0;
     }
 

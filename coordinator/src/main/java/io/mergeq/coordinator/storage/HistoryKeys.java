@@ -58,6 +58,11 @@ final class HistoryKeys {
         return ("v" + sessionId).getBytes(StandardCharsets.UTF_8);
     }
 
+    /** Returns the key whose value is the id of the change with which the submission {@code id} was answered. */
+    static byte[] createAliasKey(ChangeId id) {
+        return ("l" + id.value()).getBytes(StandardCharsets.UTF_8);
+    }
+
     static long parseNumber(byte[] key) {
         return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
     }

@@ -21,6 +21,10 @@ public interface HistoryReader extends SequenceIndex {
     @Nullable
     FinalChange findChange(ChangeId id);
 
+    /** See {@link io.mergeq.core.queue.ChangeHistory#findAlias}. */
+    @Nullable
+    ChangeId findAlias(ChangeId id);
+
     /** Lists final changes, most recently resolved first, from {@code cursor} or else from the newest. */
     Page<FinalChangeSummary> listChanges(ChangeFilter filter, @Nullable Long cursor, int limit);
 

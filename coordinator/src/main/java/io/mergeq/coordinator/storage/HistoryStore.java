@@ -7,6 +7,7 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.FinalChange;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,22 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
     public void addChange(FinalChange change) {
         try (Access unused = acquireSharedAccess()) {
             buffer.addChange(change);
+        }
+    }
+
+    @Override
+    public @Nullable ChangeId findAlias(ChangeId id) {
+        try (Access unused = acquireSharedAccess()) {
+            byte[] value = store.findValue(HistoryKeys.createAliasKey(id));
+            return value == null ? null : new ChangeId(new String(value, StandardCharsets.UTF_8));
+        }
+    }
+
+    @Override
+    public void addAlias(ChangeId id, ChangeId change) {
+        try (Access unused = acquireSharedAccess()) {
+            store.putRows(List.of(
+                    Map.entry(HistoryKeys.createAliasKey(id), change.value().getBytes(StandardCharsets.UTF_8))));
         }
     }
 

@@ -72,6 +72,16 @@ public final class QueueCopy {
         }
 
         @Override
+        public @Nullable ChangeId findAlias(ChangeId id) {
+            return history.findAlias(id);
+        }
+
+        @Override
+        public void addAlias(ChangeId id, ChangeId change) {
+            // The store has already added it.
+        }
+
+        @Override
         public ChangeId getChangeId(long sequence) {
             return history.getChangeId(sequence);
         }

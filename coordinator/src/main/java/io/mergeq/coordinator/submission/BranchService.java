@@ -1,8 +1,6 @@
 package io.mergeq.coordinator.submission;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.mergeq.api.ApiException;
-import io.mergeq.api.ErrorCode;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.landing.MainlineRecorder;
@@ -18,8 +16,6 @@ import io.mergeq.loop.PeriodicTask;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -32,14 +28,13 @@ import org.slf4j.LoggerFactory;
 public final class BranchService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BranchService.class);
     private static final int THREAD_COUNT = 16;
-    private static final int MAX_SUBMISSIONS_IN_PROGRESS = 1_024;
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(10);
 
     private final QueueService service;
     private final Mirror mirror;
     private final BranchSubmitter submitter;
     private final CommitPins pins;
-    private final Map<BranchRequest, Future<SubmissionResult>> submissionsInProgress = new HashMap<>();
+    private final SubmissionRuns runs;
     private final ExecutorService submissionExecutor =
             Executors.newFixedThreadPool(THREAD_COUNT, createThreadFactory("mergeq-submit-%d"));
     private final ScheduledExecutorService maintenanceExecutor =
@@ -69,6 +64,7 @@ public final class BranchService implements AutoCloseable {
                 config.limits().maxTargetsPerChange(),
                 config.repository().orElseThrow().targetTimeout(),
                 Clock.systemUTC());
+        this.runs = new SubmissionRuns(submitter, submissionExecutor);
     }
 
     public static BranchService start(
@@ -85,31 +81,15 @@ public final class BranchService implements AutoCloseable {
         return branches;
     }
 
-    /** Starts {@link BranchSubmitter#submitBranch}, or returns the run of an equal request that is in progress. */
-    public synchronized Future<SubmissionResult> submitBranch(BranchRequest request) {
-        if (submissionsInProgress.size() >= MAX_SUBMISSIONS_IN_PROGRESS
-                && !submissionsInProgress.containsKey(request)) {
-            throw new ApiException(
-                    ErrorCode.OVERLOADED, MAX_SUBMISSIONS_IN_PROGRESS + " branch submissions are already in progress");
-        }
-        return submissionsInProgress.computeIfAbsent(
-                request, unused -> submissionExecutor.submit(() -> runSubmission(request)));
+    /** Starts {@link BranchSubmitter#submitBranch}, or joins the run of an equal request that is in progress. */
+    public Future<SubmissionResult> submitBranch(BranchRequest request) {
+        return runs.submitBranch(request);
     }
 
     @Override
     public void close() {
         submissionExecutor.shutdownNow();
         maintenanceExecutor.shutdownNow();
-    }
-
-    private SubmissionResult runSubmission(BranchRequest request) throws IOException {
-        try {
-            return submitter.submitBranch(request);
-        } finally {
-            synchronized (this) {
-                submissionsInProgress.remove(request);
-            }
-        }
     }
 
     void runMaintenance() {

@@ -24,6 +24,11 @@ record ReplicatedSubmissionQueue(QueueService service, MainlineRecorder recorder
     }
 
     @Override
+    public @Nullable ChangeId findAlias(ChangeId id) {
+        return service.getHistory().findAlias(id);
+    }
+
+    @Override
     public List<FinalChange> listRecentFinalChanges(int limit) {
         return service.getHistory().getRecentOutcomes(limit).stream()
                 .flatMap(outcome ->

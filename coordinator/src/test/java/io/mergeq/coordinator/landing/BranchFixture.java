@@ -73,6 +73,11 @@ final class BranchFixture implements SubmissionQueue {
     }
 
     @Override
+    public ChangeId findAlias(ChangeId id) {
+        return queue.history.findAlias(id);
+    }
+
+    @Override
     public List<FinalChange> listRecentFinalChanges(int limit) {
         return List.of();
     }

@@ -2,10 +2,10 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.command.Control;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.RequiredJob;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.VerdictRules;

@@ -3,35 +3,35 @@ package io.mergeq.coordinator.submission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.mergeq.git.submission.SubmissionResult;
-import io.mergeq.git.submission.BranchRequest;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.config.SandboxConfig;
-import java.util.concurrent.Future;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import java.nio.file.Files;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;
+import io.mergeq.config.SandboxConfig;
 import io.mergeq.coordinator.http.InMemoryQueueService;
 import io.mergeq.coordinator.landing.LandingQueue;
 import io.mergeq.coordinator.landing.MainlineRecorder;
+import io.mergeq.core.command.MainlineCommand;
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
+import io.mergeq.git.submission.BranchRequest;
 import io.mergeq.git.submission.CommitPins;
+import io.mergeq.git.submission.SubmissionResult;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.testing.TestRemote;
 import io.mergeq.replication.ReplicationStatus;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -81,7 +81,8 @@ class BranchServiceTest {
         }
     }
 
-    private static BranchService createService(Path directory, RepositoryConfig repository, Mirror mirror, InMemoryQueueService queue) throws IOException {
+    private static BranchService createService(
+            Path directory, RepositoryConfig repository, Mirror mirror, InMemoryQueueService queue) throws IOException {
         CoordinatorConfig config = ClusterDefinition.createOnFreePorts(1, 1)
                 .withRepository(repository, new BuildConfig(repository.url(), "true", Duration.ofMinutes(1)))
                 .createCoordinatorConfig(0, directory);

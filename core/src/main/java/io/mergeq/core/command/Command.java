@@ -103,6 +103,19 @@ public sealed interface Command {
         }
     }
 
+    /** Records that the submission {@code id} was answered with {@code change}. It is rejected if {@code id} has another use. */
+    record RecordAlias(ChangeId id, ChangeId change) implements Command {
+        @Override
+        public int getMinRulesVersion() {
+            return RulesVersion.V4;
+        }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
     /** Withdraws a change. Only its submitter or an administrator may. A retry succeeds without effect. */
     record CancelChange(ChangeId change, String actor, boolean administrator) implements Command {
         @Override

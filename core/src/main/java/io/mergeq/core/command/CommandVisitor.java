@@ -14,6 +14,8 @@ public interface CommandVisitor<X extends Exception> {
 
     void visit(Command.SubmitBranch command) throws X;
 
+    void visit(Command.RecordAlias command) throws X;
+
     void visit(Command.CancelChange command) throws X;
 
     void visit(Command.FundBuild command) throws X;

@@ -3,6 +3,7 @@ package io.mergeq.core.queue;
 import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.command.CommandRejectedException;
 import io.mergeq.core.command.Rejection;
 import java.util.List;
@@ -41,6 +42,9 @@ public final class BranchSubmissionManager {
             submissions.submitChange(submission);
             return;
         }
+        if (state.rulesVersion >= RulesVersion.V4 && findAlias(id) != null) {
+            throw createReusedIdError(id);
+        }
         requireCurrentAnalysis(branch);
         PendingChange superseded = findSupersededChange(branch);
         // This is the last step that can reject the command, and the first that mutates the state.
@@ -54,6 +58,28 @@ public final class BranchSubmissionManager {
         if (branch.failure() != null) {
             verdicts.resolveChange(state.requireUndecidedChange(id), branch.failure());
         }
+    }
+
+    public void recordAlias(Command.RecordAlias alias) throws CommandRejectedException {
+        ChangeId recorded = findAlias(alias.id());
+        if (state.findSubmission(alias.id()) != null || (recorded != null && !recorded.equals(alias.change()))) {
+            throw createReusedIdError(alias.id());
+        } else if (state.findSubmission(alias.change()) == null) {
+            throw new CommandRejectedException(
+                    Rejection.Reason.UNKNOWN_CHANGE, "change " + alias.change() + " does not exist");
+        }
+        state.history.addAlias(alias.id(), alias.change());
+    }
+
+    /** The history of a backup can have the alias of a change that its queue lacks. */
+    private @Nullable ChangeId findAlias(ChangeId id) {
+        ChangeId change = state.history.findAlias(id);
+        return change != null && state.findSubmission(change) != null ? change : null;
+    }
+
+    private static CommandRejectedException createReusedIdError(ChangeId id) {
+        return new CommandRejectedException(
+                Rejection.Reason.CONFLICTING_CONTENT, "id " + id + " was already submitted");
     }
 
     private void requireCurrentAnalysis(BranchSubmission branch) throws CommandRejectedException {

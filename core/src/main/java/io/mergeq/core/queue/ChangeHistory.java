@@ -12,6 +12,15 @@ public interface ChangeHistory extends SequenceIndex {
 
     void addChange(FinalChange change);
 
+    /**
+     * Returns the change with which the submission {@code id} was answered instead of a new one. It may be the result of a later
+     * command, which is harmless, because no change is accepted with an id that ever becomes an alias.
+     */
+    @Nullable
+    ChangeId findAlias(ChangeId id);
+
+    void addAlias(ChangeId id, ChangeId change);
+
     /** Adds an entry to the {@link SequenceIndex}. It may already exist. */
     void addSequence(long sequence, ChangeId id);
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A history on the heap, for simulations and tests. */
 public final class InMemoryChangeHistory implements ChangeHistory {
     private final Map<ChangeId, FinalChange> changes = new LinkedHashMap<>();
+    private final Map<ChangeId, ChangeId> changesByAlias = new HashMap<>();
     private final Map<Long, ChangeId> idsBySequence = new HashMap<>();
 
     @Override
@@ -26,6 +27,16 @@ public final class InMemoryChangeHistory implements ChangeHistory {
     @Override
     public @Nullable FinalChange findChange(ChangeId id) {
         return changes.get(id);
+    }
+
+    @Override
+    public @Nullable ChangeId findAlias(ChangeId id) {
+        return changesByAlias.get(id);
+    }
+
+    @Override
+    public void addAlias(ChangeId id, ChangeId change) {
+        changesByAlias.put(id, change);
     }
 
     @Override

@@ -4,12 +4,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.SubmissionLog;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.CommitOptions;
-import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.history.UnclearContentException;
@@ -21,6 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns branches into changes, on any coordinator. It is thread-safe, and blocks on git and on the queue.
@@ -47,6 +46,7 @@ public final class BranchSubmitter {
 
     private final PendingBranches pending;
     private final BranchCommitter committer;
+    private final RequestAnswers answers;
 
     private volatile boolean mirrorCloned;
 
@@ -64,6 +64,7 @@ public final class BranchSubmitter {
         this.pending = new PendingBranches(queue);
         this.committer = new BranchCommitter(queue, pending, maxTargetCount);
         this.fetcher = new BranchFetcher(mirror);
+        this.answers = new RequestAnswers(queue, pending, fetcher);
         this.reader = new BranchReader(mirror.getGit());
         this.analyzer = new BranchAnalyzer(
                 new ChangeApplier(mirror), targets, new CommitPins(mirror, queue), mirror.getCloneRefs());
@@ -98,18 +99,29 @@ public final class BranchSubmitter {
      * @throws IOException if the repository is unavailable; the request may be repeated
      */
     public SubmissionResult submitBranch(BranchRequest request) throws IOException, InvalidBranchException {
+        return submitBranch(request, new AtomicReference<>());
+    }
+
+    /** Returns the commit that {@code ref} has on the remote now. */
+    public Optional<String> findRemoteCommit(String ref) throws GitException {
+        return fetcher.findRemoteCommit(ref);
+    }
+
+    /** Like {@link #submitBranch(BranchRequest)}. It sets {@code fetchedCommit} to the commit that it analyzes, if any. */
+    public SubmissionResult submitBranch(BranchRequest request, AtomicReference<@Nullable String> fetchedCommit)
+            throws IOException, InvalidBranchException {
         if (request.pullRequest() != null && updateIndex().rulesVersion() < RulesVersion.V2) {
             throw new IOException("pull requests can be submitted once every coordinator is upgraded");
         }
         for (int count = 0; count < MAX_ANALYSES; count++) {
             SubmissionLog.Read state = awaitRecordedMainline();
-            Optional<Submission> existing = findSubmission(request.id());
-            if (existing.isPresent()) {
-                return answerRetry(request, existing.get());
+            Optional<SubmissionResult> result = answers.findEarlierAnswer(request);
+            if (result.isPresent()) {
+                return result.get();
             }
-            Optional<SubmissionResult> result;
             try {
-                result = analyzeAndCommit(request, state);
+                result = analyzeAndCommit(request, state, fetchedCommit)
+                        .flatMap(answer -> answers.confirmAnswer(request, fetchedCommit.get(), answer, state));
             } catch (UnclearContentException e) {
                 throw new InvalidBranchException(request.ref(), String.valueOf(e.getMessage()));
             }
@@ -120,25 +132,6 @@ public final class BranchSubmitter {
         return new SubmissionResult.Rejected(new Rejection(
                 Rejection.Reason.STALE_ANALYSIS,
                 "the mainline or the queue changed during each of " + MAX_ANALYSES + " analyses"));
-    }
-
-    /** Acknowledges {@code request} only if it names the branch and the commit of {@code existing}, which has its id. */
-    private SubmissionResult answerRetry(BranchRequest request, Submission existing) throws GitException {
-        if (!existing.contentDigest().equals(request.computeDigest())) {
-            return rejectContent("id " + request.id() + " was already submitted with a different ref");
-        }
-        String acceptedCommit = GitChange.fromPayload(existing.payload()).commit();
-        String commit = request.expectedCommit() != null
-                ? request.expectedCommit()
-                : fetcher.findRemoteCommit(request.ref()).orElse(acceptedCommit);
-        return commit.equals(acceptedCommit)
-                ? new SubmissionResult.Accepted(request.id())
-                : rejectContent("id " + request.id() + " was already submitted with commit " + acceptedCommit
-                        + ", but branch " + request.ref() + " is now at " + commit + "; submit it with a new id");
-    }
-
-    private static SubmissionResult rejectContent(String message) {
-        return new SubmissionResult.Rejected(new Rejection(Rejection.Reason.CONFLICTING_CONTENT, message));
     }
 
     /** Applies the queue's latest edits to this coordinator's index, which frees them, and returns its state. */
@@ -160,13 +153,9 @@ public final class BranchSubmitter {
         return state;
     }
 
-    private Optional<Submission> findSubmission(ChangeId id) {
-        return pending.readQueue(view -> view.findSubmission(id))
-                .or(() -> Optional.ofNullable(queue.findFinalChange(id)).map(FinalChange::toSubmission));
-    }
-
     /** Returns empty if the analysis must be repeated. The fetch follows the read of {@code state}, so it is no older. */
-    private Optional<SubmissionResult> analyzeAndCommit(BranchRequest request, SubmissionLog.Read state)
+    private Optional<SubmissionResult> analyzeAndCommit(
+            BranchRequest request, SubmissionLog.Read state, AtomicReference<@Nullable String> fetchedCommit)
             throws IOException {
         String queueMainline = requireMainline(state);
         if (!mirrorCloned) {
@@ -176,10 +165,12 @@ public final class BranchSubmitter {
         }
         atomicPushes.requireSupport();
         Optional<ChangeId> previousId = pending.readQueue(view -> view.findChangeOfBranch(request.ref()));
-        FetchedBranch branch = reader.readBranch(request.ref(), fetcher.fetchTips(request.ref()));
+        BranchFetcher.Tips tips = fetcher.fetchTips(request.ref());
+        fetchedCommit.set(tips.branchCommit());
+        FetchedBranch branch = reader.readBranch(request.ref(), tips);
         if (request.expectedCommit() != null
                 && !request.expectedCommit().equals(branch.tip().id())) {
-            return Optional.of(rejectContent("branch " + request.ref() + " is at "
+            return Optional.of(RequestAnswers.rejectContent("branch " + request.ref() + " is at "
                     + branch.tip().id() + ", not at expected_commit " + request.expectedCommit()));
         }
         if (commitOptions.mergesCommits()) {
@@ -207,9 +198,9 @@ public final class BranchSubmitter {
                 && mainlineIds.containsId(branch.mainlineCommit(), request.id())
                 && analyzer.canMerge(request.id(), branch, stack, landed)) {
             // A concurrent attempt of this request may have landed since state was read.
-            return findSubmission(request.id()).isPresent()
+            return answers.findSubmission(request.id()).isPresent()
                     ? Optional.empty()
-                    : Optional.of(rejectContent("a change with id " + request.id()
+                    : Optional.of(RequestAnswers.rejectContent("a change with id " + request.id()
                             + " is already on the mainline; submit branch " + request.ref() + " with a new id"));
         }
         // The queue's time does not advance while it is idle.

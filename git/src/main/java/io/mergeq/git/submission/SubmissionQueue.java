@@ -17,6 +17,10 @@ public interface SubmissionQueue {
     @Nullable
     FinalChange findFinalChange(ChangeId id);
 
+    /** Finds the change with which the submission {@code id} had been answered at the latest read. */
+    @Nullable
+    ChangeId findAlias(ChangeId id);
+
     /** Returns up to {@code limit} of the most recently resolved changes. */
     List<FinalChange> listRecentFinalChanges(int limit);
 

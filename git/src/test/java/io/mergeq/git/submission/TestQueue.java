@@ -187,6 +187,11 @@ final class TestQueue implements SubmissionQueue {
     }
 
     @Override
+    public synchronized ChangeId findAlias(ChangeId id) {
+        return history.findAlias(id);
+    }
+
+    @Override
     public synchronized List<FinalChange> listRecentFinalChanges(int limit) {
         return Lists.reverse(finalIds).stream()
                 .limit(limit)
