@@ -27,6 +27,9 @@ final class ReloadingFile<T> implements Supplier<T> {
     private T content;
     private @Nullable ConfigException failure;
 
+    /** Set from an unreadable version until a valid one. */
+    private boolean contentWithdrawn;
+
     ReloadingFile(Path file, Function<Path, T> parser) {
         this.file = file;
         this.parser = parser;
@@ -42,7 +45,7 @@ final class ReloadingFile<T> implements Supplier<T> {
     @Override
     public synchronized T get() {
         reloadIfModified();
-        if (failure != null && isUnreadable()) {
+        if (failure != null && contentWithdrawn) {
             throw new ConfigException(String.valueOf(failure.getMessage()), failure);
         }
         return content;
@@ -63,9 +66,11 @@ final class ReloadingFile<T> implements Supplier<T> {
             try {
                 content = parser.apply(file);
                 failure = null;
+                contentWithdrawn = false;
                 LOGGER.info("Reloaded {}", file);
             } catch (ConfigException e) {
                 failure = e;
+                contentWithdrawn |= isUnreadable();
                 if (isModified || !isUnreadable()) {
                     LOGGER.error("{}", describeFailure(e));
                 }
@@ -75,7 +80,7 @@ final class ReloadingFile<T> implements Supplier<T> {
 
     private String describeFailure(ConfigException cause) {
         return cause.getMessage()
-                + (isUnreadable()
+                + (contentWithdrawn
                         ? "; the tokens that depend on it are refused"
                         : "; its previous content stays in force");
     }

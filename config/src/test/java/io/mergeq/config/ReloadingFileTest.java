@@ -37,6 +37,17 @@ class ReloadingFileTest {
     }
 
     @Test
+    void invalidEditOfAnUnreadableFileDoesNotReviveTheOldContent() throws IOException {
+        Files.writeString(revocations.getPath(), "workers: [");
+        isAccessDenied = true;
+        assertThatThrownBy(revocations::get).isInstanceOf(ConfigException.class);
+
+        isAccessDenied = false;
+
+        assertThatThrownBy(revocations::get).isInstanceOf(ConfigException.class);
+    }
+
+    @Test
     void parsesInvalidEditOnlyOnce() throws IOException {
         Files.writeString(revocations.getPath(), "workers: [");
 

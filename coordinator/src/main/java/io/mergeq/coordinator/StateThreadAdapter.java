@@ -25,6 +25,7 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
     private final ModeCheck modeCheck;
     private final Runnable readinessListener;
     private volatile int rulesVersion;
+    private volatile long appliedTimeMs;
 
     StateThreadAdapter(
             ThreadEventLoop loop,
@@ -84,6 +85,11 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
     }
 
     @Override
+    public long getAppliedTimeMs() {
+        return appliedTimeMs;
+    }
+
+    @Override
     public void verifySnapshot(Path directory, List<Path> files) throws IOException {
         CheckpointVerifier.verifyCheckpoint(directory, files);
     }
@@ -104,6 +110,7 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
     private void observeState() {
         modeCheck.checkState();
         rulesVersion = store.getView().getRulesVersion();
+        appliedTimeMs = store.getView().getTimeMs();
     }
 
     private void finishReplay() {

@@ -31,6 +31,9 @@ public interface LogStateMachine<C> {
     /** Returns the time at which the entry {@code data} was proposed. Any thread may call it. */
     long decodeEntryTimeMs(ByteString data);
 
+    /** Returns the time of the last entry that the state includes, or 0. Any thread may call it. */
+    long getAppliedTimeMs();
+
     /**
      * Throws unless the snapshot in {@code directory} is consistent, and its {@code files} match the checksums that they hold
      * themselves. The log computes its checksums from the disk, so those cover no earlier damage. Any thread may call it.

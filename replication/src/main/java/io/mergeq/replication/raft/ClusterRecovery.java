@@ -73,9 +73,10 @@ record ClusterRecovery(
                         || round.getMaxPeerPosition().index() > 0);
         if (lossTimeMs.isEmpty()
                 && (!knowsVoters || membership.hasAnyMajority(Sets.union(lostIds, incarnations.getRemovedIds())))) {
+            // The snapshots of an idle queue replace its whole log.
             lossTimeMs = Optional.of(reader.findLastCommittedEntry()
                     .map(stateMachine::decodeEntryTimeMs)
-                    .orElse(0L));
+                    .orElseGet(stateMachine::getAppliedTimeMs));
         }
         if (confirmed) {
 

@@ -226,6 +226,23 @@ class DeadMemberTest extends ClusterFixture {
     }
 
     @Test
+    void recoveryReportsTheTimeOfAnEntryThatOnlyASnapshotHolds() throws Exception {
+        TestNode survivor = startCluster(3);
+        survivor.proposeValue("committed").join();
+        RaftNode node = getLeaderNode();
+        TestCluster.waitUntil(() -> {
+            node.snapshot(null);
+            return node.readLog(log -> log.getFirstLogIndex() > log.getLastLogIndex());
+        });
+        cluster.stopAllNodes();
+
+        RecoveryPlan plan = recoverCluster(
+                cluster.startNode(survivor.id()).members(), Set.copyOf(cluster.listOtherIds(survivor.id())), false);
+
+        assertThat(plan.lastEntryTimeMs()).contains(survivor.state().getAppliedTimeMs());
+    }
+
+    @Test
     void recoveryReportsNoTimeOfAnUncommittedEntry() throws IOException {
         TestNode survivor = startCluster(3);
         survivor.proposeValue("committed").join();

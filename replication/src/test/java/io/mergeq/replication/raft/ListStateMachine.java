@@ -1,5 +1,6 @@
 package io.mergeq.replication.raft;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.mergeq.replication.CapturedSnapshot;
 import io.mergeq.replication.CommittedEntry;
@@ -92,6 +93,11 @@ final class ListStateMachine implements LogStateMachine<String> {
     @Override
     public long decodeEntryTimeMs(ByteString data) {
         return Integer.toUnsignedLong(data.hashCode());
+    }
+
+    @Override
+    public synchronized long getAppliedTimeMs() {
+        return values.isEmpty() ? 0 : decodeEntryTimeMs(ByteString.copyFromUtf8(Iterables.getLast(values)));
     }
 
     @Override
