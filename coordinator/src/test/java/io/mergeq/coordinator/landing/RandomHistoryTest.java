@@ -68,7 +68,7 @@ class RandomHistoryTest {
         String root = queue.remote.pushToMainline(Map.of(".gitattributes", "log merge=union\n"));
         Map<Element, String> state = new TreeMap<>();
         IntStream.range(0, 3).forEach(unused -> addFile(state));
-        moveMainline(repository.writeCommit(List.of(root), state, "Start"));
+        moveMainline(repository.writeCommit(List.of(root), root, state, "Start"));
 
         // Git itself can duplicate a key, after which the tree has no model.
         for (int count = 0; count < ACTION_COUNT && !tip.hasDuplicates(); count++) {
@@ -126,7 +126,7 @@ class RandomHistoryTest {
                             "v" + serial++);
             }
         }
-        return repository.writeCommit(List.of(parent.id()), state, "Edit");
+        return repository.writeCommit(List.of(parent.id()), parent.id(), state, "Edit");
     }
 
     /** Returns whether {@code edits} could be undone. A union merge keeps removed lines, so the log only grows. */
@@ -167,7 +167,7 @@ class RandomHistoryTest {
                 && !other.ancestors().contains(head.id())) {
             Map<Element, String> state = repository.readState(merge.getFirstLine());
             if (state.values().stream().noneMatch(value -> value.contains("+"))) {
-                addHead(repository.writeCommit(List.of(head.id(), other.id()), state, "Merge"));
+                addHead(repository.writeCommit(List.of(head.id(), other.id()), merge.getFirstLine(), state, "Merge"));
             }
         }
     }
@@ -183,7 +183,7 @@ class RandomHistoryTest {
             String message = random.nextBoolean()
                     ? "Undo"
                     : "This reverts commit " + step.commit().id() + ".";
-            Commit revert = repository.writeCommit(List.of(tip.id()), state, message);
+            Commit revert = repository.writeCommit(List.of(tip.id()), tip.id(), state, message);
             if (random.nextInt(10) < 3) {
                 submitHead(revert);
             } else {
