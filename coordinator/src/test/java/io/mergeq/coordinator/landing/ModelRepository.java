@@ -132,13 +132,15 @@ final class ModelRepository {
     }
 
     /** Creates a commit with the other files of its first parent, and a branch that keeps it. The log continues that of {@code source}. */
-    Commit writeCommit(List<String> parents, String source, Map<Element, String> state, String message) throws IOException {
-        String log = git.runUnchecked("", List.of("cat-file", "blob", source + ":x/" + LOG)).output();
+    Commit writeCommit(List<String> parents, String source, Map<Element, String> state, String message)
+            throws IOException {
+        String log = git.runUnchecked("", List.of("cat-file", "blob", source + ":x/" + LOG))
+                .output();
         Map<String, String> texts = new TreeMap<>(Map.of(LOG, log.isEmpty() ? "Changes\n" : log));
         new TreeMap<>(state).forEach((key, value) -> {
             if (key.file().equals(LOG)) {
                 String line = key.index() + "\n";
-texts.merge(LOG, log.contains("\n" + line) ? "" : line, String::concat);
+                texts.merge(LOG, log.contains("\n" + line) ? "" : line, String::concat);
             } else if (key.index() == PATH_INDEX) {
                 // The header lets git detect renames, and keeps it from confusing two files.
                 texts.put(

@@ -155,6 +155,18 @@ class OwnDiffTest {
     }
 
     @Test
+    void ignoresEditBeforeLanding() throws IOException {
+        String text = createText("key");
+        history.pushCommit("main", "main", Map.of("x/settings", text));
+        history.landNewBranch("first", "main", FEATURE);
+        history.pushCommit("main", "main", Map.of("x/settings", text.replace("key 0", "other")));
+        history.landNewBranch("second", "first", Map.of("x/settings", text.replace("key 7", "second")));
+        history.pushCommit("main", "main", Map.of("x/settings", text.replace("key 7", "later")));
+
+        assertOnlyChildLands("second");
+    }
+
+    @Test
     void findsLandingOnSecondParent() throws IOException {
         history.pushCommit("main", "main", Map.of("x/limit", "1"));
         history.pushCommit("local", "main", FEATURE);

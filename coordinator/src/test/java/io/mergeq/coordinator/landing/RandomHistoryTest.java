@@ -232,8 +232,8 @@ class RandomHistoryTest {
         } catch (InvalidBranchException e) {
             assertThat(repository.sortCommits(Sets.difference(head.ancestors(), tip.ancestors())))
                     .as(e.getMessage())
-                    .anyMatch(commit ->
-                            commit.parents().size() > 1 || e.getMessage().matches(".*(revert|stacked on only one).*"));
+                    .anyMatch(commit -> commit.parents().size() > 1
+                            || e.getMessage().matches(".*(revert|force-push|stacked on only one).*"));
             return;
         }
         changes.put(id, new Submitted(head, ownCommits, tip));

@@ -125,6 +125,18 @@ class RevertedContentTest {
     }
 
     @Test
+    void refusesBranchOfLandingThatForcePushRemoved() throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        history.landNewBranch("leak", "main", FEATURE);
+        history.pushCommit("unrelated", "main", CHILD);
+
+        history.moveMainline(oldTip);
+
+        assertThatThrownBy(() -> history.branches.submitBranch("unrelated"))
+                .hasMessageContaining("of change leak, which a force-push removed");
+    }
+
+    @Test
     void landsChildAfterRewriteOfWholeHistory() throws IOException {
         history.landNewBranch("parent", "main", FEATURE);
         history.branches.submitNewBranch("child", "parent", CHILD);

@@ -3,6 +3,8 @@ package io.mergeq.git.submission;
 import com.google.common.collect.Lists;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
@@ -116,6 +118,13 @@ final class LandedChanges {
         landedCommits.requireKnownLandings(
                 ownCommits, Set.copyOf(Lists.transform(stack.ancestors(), AcceptedBranch::getId)));
         for (CommitGraph.Commit commit : ownCommits) {
+            // Its author may not know of the force-push, whose purpose may have been to remove a secret.
+            if (isRecordedLanding(commit)) {
+                throw new InvalidBranchException(
+                        name,
+                        "contains commit " + commit.id() + " of change " + commit.change()
+                                + ", which a force-push removed from the mainline; rebase your own commits onto the mainline");
+            }
             CommitGraph.Commit landing = forgottenLandings.get(commit.id());
             if (landing != null) {
                 throw new InvalidBranchException(
@@ -149,6 +158,13 @@ final class LandedChanges {
                 laterIds.stream().flatMap(id -> findLandedChange(id).stream()).toList();
         queueMainline = mainline;
         return laterChanges.size() == laterIds.size();
+    }
+
+    private boolean isRecordedLanding(CommitGraph.Commit commit) {
+        FinalChange change = commit.change() == null ? null : queue.findFinalChange(commit.change());
+        return change != null
+                && change.outcome().verdict() instanceof Verdict.Landed landed
+                && commit.id().equals(landed.commit());
     }
 
     private Optional<AcceptedBranch> findLandedChange(ChangeId id) {
