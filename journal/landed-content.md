@@ -23,6 +23,8 @@ The code is in `io.mergeq.git.history`. A model in Python tested the rules first
    `git revert`. It does not count if it is itself reverted, or is a landing of the branch's own commits.
 3. **The base is fixed at submission** (`BaseCalculator`). It is the merge of all other commits, in which a landing counts as a
    descendant of its sources. Builds and landings do one merge with it, and restore nothing.
+   A commit is no own commit if the branch merged its landing before the revert, or if it lies below another change and no change
+   holds it, which means that a force-push removed it.
 4. **The author's merges are checked**, because git made them without that ancestry.
 5. **The own commits are computed again before the push** (`OwnDiffCheck`). If that gives another tree, the change fails; after a
    force-push it is held. A union file may gain only lines of the own diff.
@@ -49,12 +51,36 @@ Three expectations were wrong and were replaced. Two methods of `LandedContentTe
 revert. `MergeDifferentialTest` took `git merge` as the oracle for a stack child, which brought back a reverted edit that the parent
 had cherry-picked; it now compares with the cherry-pick of the child's commit.
 
+A second model reviewed the first version on the real system, and found three regressions that the oracle shared or never generated:
+[git-sibling-lists-reverted-parent](bug-git-sibling-lists-reverted-parent.md),
+[git-continued-branch-relands-removed-commit](bug-git-continued-branch-relands-removed-commit.md) and
+[git-exact-revert-of-two-refused](bug-git-exact-revert-of-two-refused.md).
+
 ## Cost
 
-COST
+Medians of 20 changes in milliseconds, in process, on a repository of a few files. The versions alternated on 5 cores of a machine
+with a load average of 60 to 80. A landing includes the lander's next poll. The fixes after the first review are not included.
+
+| | 7c3a4259 | New |
+| --- | --- | --- |
+| Submission of an independent branch | 114, 107, 106 | 130, 134, 138 |
+| Its landing | 214, 207, 205 | 216, 216, 230 |
+| Submission of a branch that continues after up to 19 landings of one file | 142, 143, 128 | 232, 269, 271 |
+| Its landing | 234, 231, 213 | 367, 388, 370 |
+
+Each landing now reads the mainline since the oldest fork point of its changes. For a branch with landed commits, both steps also
+compare the paths of every later commit. Large repositories were not measured. A landed commit grows by 56 bytes per own commit.
+
+In random histories, whose branches often undo their parents' edits, 40 of 748 submissions were refused, also before those fixes:
+19 by rule 4 (135 branches with merges were accepted), 9 for a reverted landing that a restore had lost, 3 for a reverted commit
+below a landed one, 1 for a removed landing, and 8 for reasons that release 0.4 has too. Rule 5 failed 4 changes, and 293 landed.
+
+On three coordinators whose leader was killed, stopped and paused during pushes, two runs of 90 s landed 55 changes correctly. So did
+a rolling upgrade from 7c3a4259 with 42 landings, and a restore of its backup.
 
 ## Undecidable
 
 - A partial revert that does not name the landing is an edit. Deleting a landing's only file is a revert.
 - As in git, one edit in two different commits can apply twice. That includes a child of a parent that was amended before it landed.
+- If a reverted change lands again as other commits with other content, a child of its old commits lands those again.
 - A child of a squashed parent that is submitted after a force-push removed that parent lands the parent's commits too.

@@ -21,6 +21,7 @@ import io.mergeq.coordinator.health.TargetGraphCheck;
 import io.mergeq.coordinator.http.HttpServer;
 import io.mergeq.coordinator.jobs.JobClaimEndpoint;
 import io.mergeq.coordinator.jobs.JobScheduler;
+import io.mergeq.coordinator.landing.FenceGuard;
 import io.mergeq.coordinator.landing.Lander;
 import io.mergeq.coordinator.landing.LanderThread;
 import io.mergeq.coordinator.landing.LandingCheck;
@@ -185,7 +186,9 @@ public final class CoordinatorNode implements AutoCloseable {
         addCloseAction(TargetGraphCheck.start(repository, service, targets, inspector.getJobTargets(), health)::close);
         LandingOptions options = LandingOptions.fromConfig(repository.landing());
         LandingQueue landingQueue = LandingQueue.of(service, store::findSubmission);
-        MainlineRecorder recorder = new MainlineRecorder(landingQueue, mirror, inspector, options);
+        String lineage = CoordinatorConfig.getLineage(config.clusterId());
+        MainlineRecorder recorder = new MainlineRecorder(
+                landingQueue, mirror, inspector, options, new FenceGuard(landingQueue, mirror, options, lineage));
         BranchService branches = BranchService.start(config, service, mirror, targets, options.commits(), recorder);
         addCloseAction(branches::close);
         if (repository.isShadow()) {
@@ -213,7 +216,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 InstantSource.system(),
                 options,
                 pullRequests.map(LandingCheck.class::cast).orElse(new DisconnectedCheck(service)),
-                CoordinatorConfig.getLineage(config.clusterId()));
+                lineage);
         addCloseAction(LanderThread.start(service, lander)::close);
         return Optional.of(new RepositoryServices(branches, pullRequests));
     }

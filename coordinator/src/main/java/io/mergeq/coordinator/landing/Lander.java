@@ -102,7 +102,7 @@ public final class Lander {
         this.repository = repository;
         this.selector = new MemberSelector(queue, repository);
         this.diagnosis = new LandingDiagnosis(queue, repository, isolation);
-        this.recorder = new MainlineRecorder(queue, repository);
+        this.recorder = new MainlineRecorder(queue, repository, guard);
         this.clock = clock;
         this.minPushInterval = minPushInterval;
         this.check = check;
@@ -138,9 +138,6 @@ public final class Lander {
         }
         String tip = repository.fetchMainline();
         if (!recorder.isRecorded(state, tip)) {
-            if (state.commit() != null) {
-                guard.checkMove(state.commit(), tip);
-            }
             recorder.recordTip(state, tip);
             return StepResult.CONTINUE;
         }
@@ -229,9 +226,11 @@ public final class Lander {
         if (state.paused()) {
             return repository.abandonIntent(intent, "landing is paused");
         }
-        return checked || check.findBlockedChanges(state.changes()).isEmpty()
+        // Git skips the compare-and-swap of a fence that already has the new value. If an intent were pushed twice, the
+        // later push could therefore restore commits that an operator has removed.
+        return checked
                 ? repository.finishIntent(intent, state.changes())
-                : repository.abandonIntent(intent, "one of its changes may no longer land");
+                : repository.abandonIntent(intent, "an earlier attempt may still be running");
     }
 
     private StepResult finishIntent(LandingIntent intent, LandingState state) throws IOException {

@@ -29,13 +29,20 @@ public final class MainlineRecorder {
 
     private final LandingQueue queue;
     private final LandingRepository repository;
+    private final LandingGuard guard;
     private @Nullable String inspectedCommit;
 
-    public MainlineRecorder(LandingQueue queue, Mirror mirror, MainlineInspector inspector, LandingOptions options) {
-        this(queue, new GitLandingRepository(mirror, inspector, options));
+    public MainlineRecorder(
+            LandingQueue queue,
+            Mirror mirror,
+            MainlineInspector inspector,
+            LandingOptions options,
+            LandingGuard guard) {
+        this(queue, new GitLandingRepository(mirror, inspector, options), guard);
     }
 
-    MainlineRecorder(LandingQueue queue, LandingRepository repository) {
+    MainlineRecorder(LandingQueue queue, LandingRepository repository, LandingGuard guard) {
+        this.guard = guard;
         this.queue = queue;
         this.repository = repository;
     }
@@ -64,6 +71,7 @@ public final class MainlineRecorder {
             commitUpdate(new MainlineUpdate(null, tip, false, List.of(), false, List.of(), List.of()), 0);
             return;
         }
+        guard.checkMove(oldCommit, tip);
         UndecidedChanges initialChanges = queue.readState(MainlineRecorder::readUndecidedChanges);
         LandingRepository.UpdateFactory inspection =
                 repository.inspectUpdate(oldCommit, tip, initialChanges.submissions());

@@ -94,7 +94,9 @@ final class BranchFixture implements SubmissionQueue {
 
     @Override
     public void recordMainline() throws GitException {
-        new MainlineRecorder(queue, mirror, inspector, queue.options).recordRemoteTip();
+        new MainlineRecorder(
+                        queue, mirror, inspector, queue.options, new FenceGuard(queue, mirror, queue.options, "own"))
+                .recordRemoteTip();
     }
 
     @Override

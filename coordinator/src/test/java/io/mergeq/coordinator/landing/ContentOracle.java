@@ -52,16 +52,28 @@ final class ContentOracle {
     }
 
     /** Returns the commits of {@code head} that are not on the mainline {@code tip}, and have not landed or were reverted. */
-    Set<String> findUnlandedCommits(Commit head, Commit tip) {
+    Set<String> findUnlandedCommits(Commit head, Commit tip, Set<String> pendingCommits) {
         Set<String> commits = Sets.difference(head.ancestors(), tip.ancestors());
         Set<String> unlanded = new HashSet<>(commits);
         for (Step step : listSteps(tip.ancestors())) {
-            if (!isReverted(step, tip.ancestors(), commits)
-                    || (head.ancestors().contains(step.commit().id())
-                            && !isReverted(step, Sets.intersection(head.ancestors(), tip.ancestors()), commits))) {
+            if (!isReverted(step, tip.ancestors(), commits)) {
                 unlanded.removeAll(step.sources());
             }
+            // A branch that has merged a landing follows the mainline's later reverts of it.
+            for (Commit commit : repository.sortCommits(commits)) {
+                if (commit.ancestors().contains(step.commit().id())
+                        && !isReverted(step, Sets.intersection(commit.ancestors(), tip.ancestors()), commits)) {
+                    unlanded.removeAll(Sets.intersection(step.sources(), commit.ancestors()));
+                }
+            }
         }
+        // A commit below another change, but in no change, is one that a force-push removed.
+        Set<String> heldCommits = new HashSet<>(pendingCommits);
+        listSteps(tip.ancestors()).forEach(step -> heldCommits.addAll(step.sources()));
+        for (Commit commit : repository.sortCommits(Sets.intersection(heldCommits, commits))) {
+            unlanded.removeAll(Sets.difference(commit.ancestors(), heldCommits));
+        }
+        unlanded.removeAll(pendingCommits);
         return unlanded;
     }
 

@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.command.Command;
 import io.mergeq.core.queue.Verdict;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +55,19 @@ class FenceGuardTest {
         mirror.pushRefs(List.of("+" + mirror.fetchMainline() + ":" + queue.options.fenceRef()), Duration.ofMinutes(1));
         queue.runLander();
         assertThat(queue.getVerdict("second")).isInstanceOf(Verdict.Landed.class);
+    }
+
+    @Test
+    void submissionDoesNotFollowMainlineOfAnotherCluster() throws IOException {
+        landChange("first");
+        String recordedTip = queue.getMainline().getCommit();
+        claimFence(new FenceOwner("other", 0));
+        queue.remote.pushToMainline(Map.of("y/other", "1"));
+        BranchFixture branches = new BranchFixture(queue);
+
+        assertThatThrownBy(() -> branches.submitNewBranch("second", "main", Map.of("x/second", "1")))
+                .hasMessageContaining("another cluster");
+        assertThat(queue.getMainline().getCommit()).isEqualTo(recordedTip);
     }
 
     @Test

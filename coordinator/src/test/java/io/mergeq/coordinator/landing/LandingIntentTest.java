@@ -13,6 +13,7 @@ import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.Git;
+import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.IntentOutcome;
 import io.mergeq.git.landing.IntentPusher;
 import io.mergeq.git.landing.RemoteRefs;
@@ -63,13 +64,31 @@ class LandingIntentTest {
     }
 
     @Test
-    void newLeaderPushesSameCommits() throws IOException {
-        LandingIntent intent = beginLanding().intent();
+    void deposedLeaderCannotRestoreCommitsThatOperatorRemoved() throws IOException {
+        LandingState state = beginLanding();
+        Mirror oldMirror = Mirror.open(queue.getLeaderMirrorDirectory(), queue.remote.getUrl());
+        // These are the refs of the old leader's push, which it has prepared but not started.
+        pushAsOtherLeader(state);
+        Git git = queue.remote.getRemoteGit();
+        String fence = queue.remote.resolveRevision(RemoteRefs.FENCE_REF);
+        oldMirror.fetchCommits(List.of(fence));
+        git.runCommand("update-ref", "-d", RemoteRefs.FENCE_REF);
+        git.runCommand("update-ref", "refs/heads/main", state.commit());
         queue.replaceLeader();
         queue.runLander();
-
         queue.assertLanded("a", "b");
-        assertThat(queue.remote.resolveRevision("main")).isEqualTo(intent.getTipCommit());
+
+        git.runCommand("update-ref", "refs/heads/main", state.commit());
+        oldMirror.pushRefs(
+                List.of(
+                        "--atomic",
+                        "--force-with-lease=refs/heads/main:" + state.commit(),
+                        state.intent().getTipCommit() + ":refs/heads/main",
+                        "--force-with-lease=" + RemoteRefs.FENCE_REF + ":",
+                        fence + ":" + RemoteRefs.FENCE_REF),
+                Duration.ofMinutes(1));
+
+        assertThat(queue.remote.listLandedChangeIds()).isEmpty();
     }
 
     @Test

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -220,11 +221,10 @@ class RandomHistoryTest {
     }
 
     private void submitHead(Commit head) throws IOException {
-        Set<String> ownCommits = oracle.findUnlandedCommits(head, tip);
-        queue.getView()
-                .getPendingAndHeldChanges()
-                .forEach(change ->
-                        ownCommits.removeAll(changes.get(change.getId().value()).ownCommits()));
+        Set<String> pendingCommits = queue.getView().getPendingAndHeldChanges().stream()
+                .flatMap(change -> changes.get(change.getId().value()).ownCommits().stream())
+                .collect(Collectors.toSet());
+        Set<String> ownCommits = oracle.findUnlandedCommits(head, tip, pendingCommits);
         String id = "change" + serial++;
         queue.remote.getRemoteGit().runCommand("branch", id, head.id());
         try {
@@ -281,7 +281,7 @@ class RandomHistoryTest {
 
     private Set<String> findUnlandedCommits(Submitted change) {
         return Sets.difference(
-                oracle.findUnlandedCommits(change.head(), tip),
+                oracle.findUnlandedCommits(change.head(), tip, Set.of()),
                 change.mainline().ancestors());
     }
 

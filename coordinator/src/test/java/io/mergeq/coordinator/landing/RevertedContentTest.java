@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.core.queue.VerdictRules;
 import io.mergeq.git.Git;
+import io.mergeq.git.GitChange;
+import io.mergeq.git.GitChangeProto;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -66,6 +72,44 @@ class RevertedContentTest {
     }
 
     @Test
+    void landsOnlyNewCommitsAfterRevertOfRevertWithFix() throws IOException {
+        history.landNewBranch("parent", "main", FEATURE);
+        String revert = history.pushCommit("main", "main", Map.of("x/feature", ""));
+        history.pushCommit("main", "main", Map.of("x/feature", "fixed"), "This reverts commit " + revert + ".");
+        history.pushCommit("child", "parent", CHILD);
+
+        assertThat(history.landBranch("child")).isEqualTo(CHILD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsChangeOfRelease04WithRevertedBase(boolean hasLanded) throws IOException {
+        String parent = history.landNewBranch("parent", "main", FEATURE);
+        GitChangeProto.GitChange.Builder payload =
+                remote.createBranch("again", parent, Map.of("x/fix", "1")).toProto();
+        payload.addSquashedBasesBuilder().setCommit(parent).setMainlineCommit(remote.resolveRevision("main"));
+        payload.getAnalysisBuilder().addOwnCommits(payload.getCommit());
+        history.pushCommit("main", "main", Map.of("x/feature", ""));
+        ChangeSpec spec = new ChangeSpec(new ChangeId("again"), "ada", "", List.of("x"), 1, null);
+        queue.applyCommand(
+                new Command.SubmitChange(new Submission(spec, GitChange.createPayload(payload.build()), "ada", "")));
+
+        if (hasLanded) {
+            history.pushCommit(
+                    "main",
+                    "main",
+                    Map.of("x/feature", createText("feature"), "x/fix", "1"),
+                    "Again\n\nMergeq-Change-Id: again");
+            history.pushCommit("main", "main", Map.of("x/feature", "edited"));
+            history.pushCommit("child", parent, CHILD);
+            assertThat(history.landBranch("child")).isEqualTo(CHILD);
+        } else {
+            history.resolveChange("again");
+            queue.assertFailed("again", FailureReason.MERGE_CONFLICT, "which was reverted");
+        }
+    }
+
+    @Test
     void refusesBranchAfterPartialRevertThatNamesItsLanding() throws IOException {
         history.landNewBranch("parent", "main", Map.of("x/a", "a", "x/b", "b"));
         String revert = history.pushCommit(
@@ -78,7 +122,10 @@ class RevertedContentTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void landsRevertedChangesOfLandedStackAgain(boolean revertsBoth) throws IOException {
-        history.landNewBranch("parent", "main", FEATURE);
+        history.pushCommit("parent", "main", FEATURE);
+        history.pushCommit("main", "main", Map.of("z/other", "1"));
+        history.pushMerge("parent", "parent", "main");
+        history.landBranch("parent");
         history.landNewBranch("child", "parent", CHILD);
         Map<String, String> expectedEdits = new HashMap<>(FEATURE);
         String message = "This reverts commit " + remote.resolveRevision("main^") + ".";
@@ -92,6 +139,68 @@ class RevertedContentTest {
         assertThat(history.landBranch("again")).isEqualTo(expectedEdits);
         history.pushCommit("next", "child", Map.of("z/next", "1"));
         assertThat(history.landBranch("next")).isEqualTo(Map.of("z/next", "1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void landsParentAgainAfterChildThatMergedItsRevert(boolean childLandsTwice) throws IOException {
+        history.landNewBranch("parent", "main", FEATURE);
+        history.pushCommit("child", "parent", CHILD);
+        history.pushMerge("child", "child", "main");
+        if (childLandsTwice) {
+            history.landBranch("child");
+        }
+        history.pushCommit("main", "main", Map.of("x/feature", ""));
+        history.pushMerge("child", "child", "main");
+        history.landNewBranch("continued", "child", Map.of("z/more", "1"));
+        history.pushCommit("again", "parent", Map.of("x/fix", "1"));
+
+        assertThat(history.landBranch("again")).containsOnlyKeys("x/feature", "x/fix");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void landsChildThatMergedLandingAndRevertAtOnce(boolean parentLandsAgain) throws IOException {
+        history.landNewBranch("parent", "main", FEATURE);
+        history.pushCommit("child", "parent", CHILD);
+        if (!parentLandsAgain) {
+            history.landBranch("child");
+        }
+        history.pushCommit("main", "main", Map.of("x/feature", ""));
+        history.pushMerge("merged", "child", "main");
+        if (parentLandsAgain) {
+            history.landNewBranch("again", "parent", Map.of("x/feature", "fixed"));
+        }
+
+        assertThat(history.landBranch("merged")).isEqualTo(parentLandsAgain ? CHILD : FEATURE);
+    }
+
+    @Test
+    void acceptsRevertThatAlsoRevertsCommitBeforeForkPoint() throws IOException {
+        history.landNewBranch("first", "main", CHILD);
+        history.landNewBranch("second", "main", FEATURE);
+        String message = "This reverts commit " + remote.resolveRevision("main^") + ".\nThis reverts commit "
+                + remote.resolveRevision("main") + ".\nThis reverts commit " + "1".repeat(40);
+        history.pushCommit("main", "main", Map.of("x/feature", "", "y/child", ""), message);
+        remote.getRemoteGit().runCommand("branch", "again", "second");
+
+        assertThat(history.landBranch("again")).isEqualTo(FEATURE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuedBranchOmitsCommitThatForcePushRemoved(boolean parentIsPending) throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        history.pushCommit("main", "main", Map.of("x/secret", "1"));
+        history.branches.submitNewBranch("parent", "main", Map.of("z/parent", "1"));
+        history.moveMainline(oldTip);
+        history.pushCommit("child", "parent", CHILD);
+        if (parentIsPending) {
+            history.branches.submitBranch("child");
+        }
+        history.landBranch("parent");
+
+        assertThat(history.landBranch("child")).isEqualTo(CHILD);
     }
 
     @Test

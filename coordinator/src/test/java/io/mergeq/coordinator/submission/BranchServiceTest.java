@@ -9,6 +9,7 @@ import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.SandboxConfig;
 import io.mergeq.coordinator.http.InMemoryQueueService;
+import io.mergeq.coordinator.landing.LandingGuard;
 import io.mergeq.coordinator.landing.LandingQueue;
 import io.mergeq.coordinator.landing.MainlineRecorder;
 import io.mergeq.core.command.MainlineCommand;
@@ -91,7 +92,8 @@ class BranchServiceTest {
                 LandingQueue.of(queue, id -> null),
                 mirror,
                 new MainlineInspector(mirror, analyzer, id -> null),
-                LandingOptions.DEFAULT);
+                LandingOptions.DEFAULT,
+                LandingGuard.NONE);
         return new BranchService(config, queue, mirror, analyzer, CommitOptions.DEFAULT, recorder);
     }
 }

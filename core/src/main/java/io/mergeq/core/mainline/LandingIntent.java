@@ -4,7 +4,7 @@ import io.mergeq.core.queue.ChangeId;
 import java.util.List;
 
 /**
- * The decision to push changes. It is committed before the push, so that any later leader can finish it.
+ * The decision to push changes. It is committed before the push, so that any later leader can learn its outcome.
  *
  * @param id a value that no other intent of any cluster has
  * @param baseCommit the tip that the push replaces

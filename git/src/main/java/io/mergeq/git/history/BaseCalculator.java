@@ -1,7 +1,6 @@
 package io.mergeq.git.history;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.mergeq.git.CommitWriter;
 import io.mergeq.git.ComputedBase;
@@ -50,7 +49,7 @@ public final class BaseCalculator {
         this.branch = branch;
         this.ownCommits = ownCommits;
         this.otherCommits = graph.findAncestors(branch.head()).minus(ownCommits).addAncestors();
-        this.landings = Maps.filterKeys(landings, landing -> otherCommits.contains(landing.id()));
+        this.landings = landings;
     }
 
     /**
@@ -63,7 +62,7 @@ public final class BaseCalculator {
             throws GitException {
         return ownCommits.isEmpty()
                 ? new GitChange(name, branch.head(), List.of(branch.head()))
-                : new BaseCalculator(mirror, graph, branch, ownCommits, branch.landings()).computeChange(name);
+                : new BaseCalculator(mirror, graph, branch, ownCommits, branch.mergedLandings()).computeChange(name);
     }
 
     private GitChange computeChange(String name) throws GitException {
@@ -112,12 +111,21 @@ public final class BaseCalculator {
         for (Commit commit : Lists.reverse(commits.stream().toList())) {
             String problem = "contains the reverted commit " + commit.id()
                     + ", which cannot be separated from the later commits of other changes";
-            if (commit.parents().size() != 1) {
+            if (commit.parents().size() == 1) {
+                result = addStep(commit.id(), result, commit.parents().get(0), problem);
+            } else if (!isAutomaticMerge(commit)) {
                 throw new UnclearContentException(problem);
             }
-            result = addStep(commit.id(), result, commit.parents().get(0), problem);
         }
         return result;
+    }
+
+    /** Returns whether {@code commit} has no edits besides those of its parents. */
+    private boolean isAutomaticMerge(Commit commit) throws GitException {
+        List<String> parents = commit.parents();
+        return parents.size() == 2
+                && merger.mergeCommit(mirror.readTreeId(parents.get(0)), parents.subList(0, 1), parents.get(1))
+                        .hasTree(mirror.readTreeId(commit.id()));
     }
 
     /** Throws if the author's merge {@code commit} is wrong because git did not know which commits a landing holds. */
@@ -135,7 +143,10 @@ public final class BaseCalculator {
             if (common.isEmpty() || (commit.parents().size() == 2 && common.equals(ours.intersect(theirs)))) {
                 return;
             }
-            TreeMerger.Merge expected = merger.mergeTrees(mergeTips(common), expectedTree, parent);
+            // A landing does not hold the reverted commits below its own.
+            String base = revertCommits(
+                    mergeTips(common), common.intersect(ownCommits).minus(ours.intersect(theirs)));
+            TreeMerger.Merge expected = merger.mergeTrees(base, expectedTree, parent);
             TreeMerger.Merge git = merger.mergeCommit(mirror.readTreeId(gitTree), earlierParents, parent);
             expectedTree = expected.tree();
             gitTree = git.tree();

@@ -49,8 +49,26 @@ public final class LandedCommits {
      *
      * @param mainline the ancestors of that commit
      * @param landings maps each landing, also a reverted one, to the commits of the branch that it holds; oldest first
+     * @param mergedLandings maps landings to their commits that the branch merged with them while they were not reverted. Git
+     *     takes the two for one edit, so merging a later revert removes the content of these commits from the branch
      */
-    public record Branch(String head, CommitSet mainline, CommitSet unlanded, Map<Commit, CommitSet> landings) {}
+    public record Branch(
+            String head,
+            CommitSet mainline,
+            CommitSet unlanded,
+            Map<Commit, CommitSet> landings,
+            Map<Commit, CommitSet> mergedLandings) {
+        /**
+         * Returns the unlanded commits without those that a force-push removed. A commit below another change was on the mainline at
+         * that change's submission, unless a change holds it.
+         *
+         * @param pendingCommits the own commits of pending changes
+         */
+        public CommitSet omitRemovedCommits(CommitSet pendingCommits) {
+            CommitSet held = landings.values().stream().reduce(pendingCommits, CommitSet::plus);
+            return unlanded.minus(held.addAncestors().minus(held));
+        }
+    }
 
     /** Reads the history of {@code tips} and of {@code mainlineCommit}. {@code history} serves landings that list no commits. */
     public LandedCommits(Mirror mirror, String mainlineCommit, Collection<String> tips, ChangeLookup history)
@@ -81,18 +99,35 @@ public final class LandedCommits {
             }
         }
         CommitSet unlanded = commits;
+        Map<Commit, CommitSet> mergedLandings = new HashMap<>();
         for (Map.Entry<Commit, CommitSet> entry : Lists.reverse(List.copyOf(landings.entrySet()))) {
             Commit landing = entry.getKey();
-            // A branch that has merged the landing, but not its revert, has the content in its merge base.
-            CommitSet visible =
-                    headAncestors.contains(landing.id()) ? tipAncestors.intersect(headAncestors) : tipAncestors;
-            if (!unlanded.intersect(entry.getValue()).isEmpty()
-                    && !(isReverted(landing, visible, commits, new HashMap<>())
-                            && isReverted(landing, tipAncestors, commits, new HashMap<>()))) {
+            if (headAncestors.contains(landing.id())) {
+                CommitSet merged = findMergedCommits(landing, entry.getValue(), commits, tipAncestors);
+                mergedLandings.put(landing, merged);
+                unlanded = unlanded.minus(merged);
+            }
+            if (!unlanded.intersect(entry.getValue()).isEmpty() && !isReverted(landing, tipAncestors, commits)) {
                 unlanded = unlanded.minus(entry.getValue());
             }
         }
-        return new Branch(head, tipAncestors, unlanded, landings);
+        return new Branch(head, tipAncestors, unlanded, landings, mergedLandings);
+    }
+
+    /** Returns the {@code listed} commits that one of {@code branchCommits} reaches together with {@code landing}, unreverted. */
+    private CommitSet findMergedCommits(
+            Commit landing, CommitSet listed, CommitSet branchCommits, CommitSet tipAncestors) throws GitException {
+        CommitSet merged = graph.selectCommits(List.of());
+        for (Commit commit :
+                graph.selectCommits(List.of(landing.id())).addDescendants().intersect(branchCommits)) {
+            if (commit.parents().size() > 1 && !merged.equals(listed)) {
+                CommitSet ancestors = graph.findAncestors(commit.id());
+                if (!isReverted(landing, ancestors.intersect(tipAncestors), branchCommits)) {
+                    merged = merged.plus(listed.intersect(ancestors));
+                }
+            }
+        }
+        return merged;
     }
 
     /** Throws if a landing without a record may hold one of {@code ownCommits}, and is not one of {@code pendingIds}. */
@@ -110,8 +145,17 @@ public final class LandedCommits {
      * Returns whether {@code visible} has a revert of {@code commit} that is not itself reverted. A landing of some of {@code
      * branchCommits} is no revert, because the branch has that edit too.
      */
+    private boolean isReverted(Commit commit, CommitSet visible, CommitSet branchCommits) throws GitException {
+        return isReverted(commit, /* removesContent= */ false, visible, branchCommits, new HashMap<>());
+    }
+
+    /** {@code removesContent} is true if {@code commit} is itself a revert. Its own revert often includes a fix, so it may be inexact. */
     private boolean isReverted(
-            Commit commit, CommitSet visible, CommitSet branchCommits, Map<String, Boolean> resultsByRevert)
+            Commit commit,
+            boolean removesContent,
+            CommitSet visible,
+            CommitSet branchCommits,
+            Map<String, Boolean> resultsByRevert)
             throws GitException {
         for (RevertFinder.Revert revert : reverts.findReverts(commit)) {
             String id = revert.commit().id();
@@ -120,11 +164,12 @@ public final class LandedCommits {
             }
             Boolean undone = resultsByRevert.get(id);
             if (undone == null) {
-                undone = isReverted(revert.commit(), visible, graph.selectCommits(List.of()), resultsByRevert);
+                undone = isReverted(
+                        revert.commit(), !removesContent, visible, graph.selectCommits(List.of()), resultsByRevert);
                 resultsByRevert.put(id, undone);
             }
             if (!undone) {
-                if (!revert.exact()) {
+                if (!revert.exact() && !removesContent) {
                     throw new UnclearContentException("contains landed commits whose state is unknown: commit " + id
                             + " names commit " + commit.id() + " as reverted, but is not its exact revert");
                 }

@@ -51,7 +51,7 @@ public final class OwnDiffCheck {
             if (mergesCommits) {
                 requireNoRemovedCommits(branch, unlisted, otherCommits);
             }
-            CommitSet unlanded = branch.unlanded().minus(pending);
+            CommitSet unlanded = branch.omitRemovedCommits(pending).minus(pending);
             if (change.mergeBases().isEmpty()) {
                 // Without its merge bases, an unlisted commit may be one that a force-push removed from the mainline.
                 unlanded = unlanded.minus(unlisted);

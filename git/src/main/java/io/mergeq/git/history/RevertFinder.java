@@ -1,6 +1,8 @@
 package io.mergeq.git.history;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
@@ -73,11 +75,10 @@ final class RevertFinder {
             Diff diff = entry.getKey();
             Commit commit = entry.getValue();
             if (commit.namedReverts().contains(reverted.id())) {
-                CommitSet named =
-                        graph.selectCommits(commit.namedReverts()).intersect(graph.findAncestors(diff.base()));
-                reverts.add(
-                        new Revert(commit, isExactRevert(diff, named.stream().toList())));
-            } else if (mayRevert(diff, revertedDiff) && isExactRevert(diff, List.of(reverted))) {
+                boolean exact = isExactRevert(diff, readNamedDiffs(commit.namedReverts(), diff.base()))
+                        || isExactRevert(diff, List.of(revertedDiff));
+                reverts.add(new Revert(commit, exact));
+            } else if (mayRevert(diff, revertedDiff) && isExactRevert(diff, List.of(revertedDiff))) {
                 reverts.add(new Revert(commit, true));
             }
         }
@@ -93,16 +94,37 @@ final class RevertFinder {
                 .orElse(true);
     }
 
-    private boolean isExactRevert(Diff diff, List<Commit> revertedCommits) throws GitException {
+    /** Returns the diffs of the elements of {@code ids} that {@code parent} reaches, newest first. They may precede the graph. */
+    private List<Diff> readNamedDiffs(List<String> ids, String parent) throws GitException {
+        Git git = mirror.getGit();
+        List<String> arguments = new ArrayList<>(List.of("rev-list", "--ignore-missing", "--no-walk", "--parents"));
+        arguments.addAll(ids);
+        Map<Diff, Integer> distances = new LinkedHashMap<>();
+        for (String line : git.runUnchecked("", arguments)
+                .requireSuccess()
+                .output()
+                .lines()
+                .toList()) {
+            List<String> fields = Splitter.on(' ').splitToList(line);
+            String id = fields.get(0);
+            if (fields.size() > 1 && mirror.isAncestor(id, parent)) {
+                String count = git.runCommand("rev-list", "--count", id + ".." + parent)
+                        .getFirstLine();
+                distances.put(new Diff(fields.get(1), id), Integer.parseInt(count));
+            }
+        }
+        return distances.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns whether {@code diff} is the result of reverting {@code revertedDiffs} in order. */
+    private boolean isExactRevert(Diff diff, List<Diff> revertedDiffs) throws GitException {
         String parentTree = mirror.readTreeId(diff.base());
         String tree = parentTree;
-        for (Commit reverted : Lists.reverse(revertedCommits)) {
-            // The graph does not hold the parents of its oldest commit.
-            if (reverted.parents().isEmpty()) {
-                return false;
-            }
-            TreeMerger.Merge merge =
-                    merger.mergeTrees(reverted.id(), tree, reverted.parents().get(0));
+        for (Diff reverted : revertedDiffs) {
+            TreeMerger.Merge merge = merger.mergeTrees(reverted.commit(), tree, reverted.base());
             if (!merge.clean()) {
                 return false;
             }

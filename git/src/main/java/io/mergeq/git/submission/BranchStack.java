@@ -56,7 +56,7 @@ record BranchStack(
                                 + ", and can be stacked on only one; submit it after one of them has landed");
             }
         }
-        Set<String> ownIds = landed.findUnlandedCommits();
+        Set<String> ownIds = landed.findUnlandedCommits(List.copyOf(pending));
         contained.forEach(other -> other.analysis().ownCommits().forEach(ownIds::remove));
         String tip = branch.tip().id();
         return new BranchStack(

@@ -91,12 +91,18 @@ final class LandedChanges {
         return laterChanges;
     }
 
-    /** Returns the commits of the branch that have not landed, or were reverted. */
-    Set<String> findUnlandedCommits() {
+    /** Returns the commits of the branch that have not landed or were reverted, except removed ones below {@code pending}. */
+    Set<String> findUnlandedCommits(List<AcceptedBranch> pending) {
+        CommitGraph.CommitSet pendingCommits = landedCommits
+                .getGraph()
+                .selectCommits(Stream.concat(pending.stream(), laterChanges.stream())
+                        .flatMap(change -> change.analysis().ownCommits().stream())
+                        .toList())
+                .intersect(landedCommits.getGraph().findAncestors(commits.head()));
         Set<String> ids = new HashSet<>(
                 forgottenLandings.containsKey(commits.head())
                         ? List.of()
-                        : commits.unlanded().listIds());
+                        : commits.omitRemovedCommits(pendingCommits).listIds());
         laterChanges.forEach(change -> change.analysis().ownCommits().forEach(ids::remove));
         return ids;
     }

@@ -139,6 +139,22 @@ class BranchStackTest {
         assertThat(queue.landChange("c2")).containsExactly("child");
     }
 
+    /** An open bug: see journal/bug-k37-contained-branch-fails.md. */
+    @Test
+    void containedBranchOutlivesChangeThatDoesNotLand() throws IOException {
+        remote.createBranch("parent", Map.of("parent", "1"));
+        ChangeId child =
+                queue.submitNewBranch("child", "parent", Map.of("child", "1")).getId();
+        queue.submitRef("parent", "parent");
+
+        queue.executeCommand(new Command.CancelChange(child, "mei", false));
+
+        assertThatThrownBy(() -> assertThat(queue.findFinalChange(new ChangeId("parent")))
+                        .isNull())
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void namesChildWithWhichParentHasLanded() throws IOException {
         remote.createBranch("parent", Map.of("parent", "1"));
