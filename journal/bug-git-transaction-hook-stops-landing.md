@@ -30,4 +30,5 @@ A change that a hook declines along with both generated probes now waits for ano
 
 ## Tests
 `FailureIsolationTest` injects an error for one change into each step, and has the hooks. `RemoteFaultTest.assertRecovers` required one order of
-landing; it now lets the one independent change pass the others, which the fix needs.
+landing; where a push is refused, it now lets the one independent change pass the others, which the fix needs. A second reader, a model, agreed.
+That reader also suspected the case in which a landing counted as evidence although a backoff had preceded it; a retry now always comes first.

@@ -14,7 +14,7 @@ function describeCapacityShortage({ budget, worker_slot_count, usable_slot_count
 }
 
 function describeBreakage({ commit, after_direct_push }) {
-  const location = commit ? ` at ${commit.slice(0, 12)}` : "";
+  const location = commit ? ` (last checked at ${commit.slice(0, 12)})` : "";
   return after_direct_push
     ? `The mainline is broken${location}, after a direct push. Submit or push a fix. `
     : `The mainline fails to build${location}. No direct push explains it, so check the services that builds use. `;

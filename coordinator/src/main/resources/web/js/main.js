@@ -138,6 +138,9 @@ document.querySelector("#sign-out").onclick = signOut;
 addEventListener("hashchange", handleNavigation);
 addEventListener("refresh", refreshPage);
 addEventListener("sessionchange", () => {
+  if (getSessionToken()) {
+    document.querySelector("#notifications").replaceChildren();
+  }
   resetPage();
   refreshPage();
 });

@@ -22,8 +22,15 @@ public final class ClientOptions {
                     "Client configuration. Default: MERGEQ_CONFIG, else that of the local cluster or of 'mergeq login'.")
     private @Nullable Path configFile;
 
+    private @Nullable ClientConfig loadedConfig;
+
     public ClientConfig loadConfig() {
-        return ClientConfig.load(Objects.requireNonNullElseGet(configFile, ClientOptions::getDefaultConfigFile));
+        Path file = Objects.requireNonNullElseGet(configFile, ClientOptions::getDefaultConfigFile);
+        // A pipe can be read only once.
+        if (loadedConfig == null || Files.isRegularFile(file)) {
+            loadedConfig = ClientConfig.load(file);
+        }
+        return loadedConfig;
     }
 
     public QueueClient createClient() {

@@ -73,7 +73,7 @@ export function createWorkerList(user) {
   return {
     element: createCard("Workers", searchInput, content),
     renderData(cluster, queue) {
-      const createControl = user.administrator && ((worker) => createDrainButton(worker, queue));
+      const createControl = user.administrator && ((worker) => (!worker.lost || worker.drained) && createDrainButton(worker, queue));
       const [workers, hasLogs] = [listWorkers(cluster), Boolean(queue.mainline?.commit)];
       const renderTable = () =>
         updateChildren(content, createWorkerTable(workers, searchInput.value.trim(), createControl, hasLogs));

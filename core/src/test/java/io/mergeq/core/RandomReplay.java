@@ -196,6 +196,7 @@ final class RandomReplay {
                         ", (includedDependencies|landedReferrers|conflictCandidates|hintedChanges|jobs|labels)=\\[]",
                         "")
                 .replaceAll(", (submitter|jobUrl|claim|moveBarrier|holdHistory)=null", "")
+                .replace(", preferred=false, silentMs=0", "")
                 .replace(", minAnalysisSequences={}", "")
                 .replace(", checkTargets=[]]", "]"));
     }

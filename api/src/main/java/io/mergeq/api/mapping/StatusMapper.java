@@ -1,5 +1,8 @@
 package io.mergeq.api.mapping;
 
+import io.mergeq.core.attribution.AttributionView;
+import java.util.stream.Collectors;
+import java.util.Map;
 import io.mergeq.api.FaultStatus;
 import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.MainlineStatus.Breakage;
@@ -34,10 +37,16 @@ public final class StatusMapper {
                 : new QueueSummary.Pause(pause.actor(), pause.reason(), pause.pausedAtMs(), pause.allowUrgent());
     }
 
-    public static @Nullable FaultStatus fromQuarantine(@Nullable Fault fault) {
-        return fault == null
-                ? null
-                : new FaultStatus(fault.sinceMs(), fault.build().toString(), fault.job());
+    /** Returns the quarantine of each worker by its name. The queue has one for each job that the worker fails. */
+    public static Map<String, FaultStatus> indexQuarantines(AttributionView attribution) {
+        return attribution.getQuarantines().values().stream()
+                .collect(Collectors.toMap(
+                        Fault::workerName,
+                        fault -> new FaultStatus(fault.sinceMs(), fault.build().toString(), fault.job()),
+                        (first, second) -> new FaultStatus(
+                                first.sinceMs(),
+                                first.build(),
+                                first.job() == null || second.job() == null ? null : first.job() + ", " + second.job())));
     }
 
     public static @Nullable FaultStatus fromOutage(@Nullable Outage outage) {

@@ -1,5 +1,6 @@
 package io.mergeq.cli.client;
 
+import io.mergeq.cli.CommandException;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.CoordinatorList;
 import io.mergeq.api.client.QueueClient;
@@ -70,7 +71,7 @@ final class ReconnectingClient {
     private void replaceClient() {
         try {
             config = configLoader.get();
-        } catch (ConfigException e) {
+        } catch (ConfigException | CommandException e) {
             // The file may be in the middle of an edit, so the earlier configuration stays.
         }
         Set<URI> urls = new LinkedHashSet<>(config.urls());

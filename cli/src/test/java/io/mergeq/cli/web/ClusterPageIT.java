@@ -3,6 +3,7 @@ package io.mergeq.cli.web;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.openqa.selenium.By;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.SignInCode;
 import io.mergeq.api.SubmitRequest;
@@ -149,6 +150,14 @@ class ClusterPageIT {
     }
 
     @Test
+    void removesTheNoticeOfAnInvalidLinkAtASignIn() {
+        browser.driver.get(config.urls().get(0) + "/#sign-in=invalid");
+        browser.waitForCount("#notifications .banner", 1);
+        browser.driver.get(config.urls().get(0) + "/#sign-in=" + client.createSignInCode().code());
+        browser.waitForCount("#notifications .banner", 0);
+    }
+
+    @Test
     void acceptsALinkAndItsSessionOnOtherCoordinators() {
         SignInCode code = createClient(config.token(), 0).createSignInCode();
 
@@ -164,6 +173,7 @@ class ClusterPageIT {
     void showsALostWorkerDeadCoordinatorsAndAControlWithAnUnknownResult() {
         cluster.killNode("worker-1");
         browser.waitForText("[data-key=worker-1]", "lost", "not connected since");
+        browser.waitForCount("[data-key=worker-1] button", 0);
 
         browser.clickElement("Set budget");
         browser.enterText("dialog input", "5");
@@ -175,6 +185,7 @@ class ClusterPageIT {
         browser.waitForText("#notifications", "Set budget", "may have been applied");
 
         browser.waitForCount(".badge.unreachable", 2);
+        assertThat(browser.driver.findElement(By.tagName("main")).getCssValue("opacity")).isEqualTo("0.55");
         browser.driver.navigate().refresh();
         browser.waitForCount(".badge.unreachable", 2);
         browser.waitForCount(".badge:is(.leader, .follower)", 0);

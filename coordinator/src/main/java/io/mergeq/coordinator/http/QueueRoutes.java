@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.http;
 
+import io.mergeq.api.FaultStatus;
 import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.mapping.StatusMapper;
@@ -69,7 +70,7 @@ record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monito
                 (int) sessions.stream()
                         .filter(session -> !session.isUnclaimed())
                         .count(),
-                queue.getAttribution().getQuarantines().size(),
+                StatusMapper.indexQuarantines(queue.getAttribution()).size(),
                 sessions.stream().mapToLong(WorkerSession::slotCount).sum(),
                 ledger.streamActiveSessions()
                         .mapToLong(WorkerSession::slotCount)
@@ -86,11 +87,7 @@ record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monito
     private static List<ClusterStatus.WorkerStatus> listWorkers(QueueView queue) {
         SlotLedger ledger = queue.getLedger();
         Set<String> drainedWorkers = ledger.getDrainedWorkers();
-        Map<String, Fault> quarantines = new HashMap<>();
-        queue.getAttribution()
-                .getQuarantines()
-                .values()
-                .forEach(fault -> quarantines.putIfAbsent(fault.workerName(), fault));
+        Map<String, FaultStatus> quarantines = StatusMapper.indexQuarantines(queue.getAttribution());
         return ledger.getSessions().stream()
                 .filter(session -> !session.isUnclaimed())
                 .map(session -> new ClusterStatus.WorkerStatus(
@@ -99,7 +96,7 @@ record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monito
                         ledger.getSessionBuilds(session.id()).size(),
                         session.suspected(),
                         drainedWorkers.contains(session.workerName()),
-                        StatusMapper.fromQuarantine(quarantines.get(session.workerName())),
+                        quarantines.get(session.workerName()),
                         session.labels().isEmpty() || session.labels().equals(Labels.DEFAULT)
                                 ? null
                                 : session.labels()))

@@ -60,9 +60,13 @@ public final class FailureIsolation {
         return retry.map(List::of).orElseGet(() -> bisection.selectChanges(others));
     }
 
-    /** Returns whether the latest failure was a retry, and some of {@code landableChanges} do not need that change. */
-    boolean hasOtherChanges(List<Submission> landableChanges) {
-        return followsRetry && !omitIsolatedChanges(landableChanges).isEmpty();
+    /**
+     * Returns whether the latest failure was a retry, and some of {@code landableChanges} can follow it at once. Otherwise the next
+     * attempt is a retry again, because the remote may recover during the backoff.
+     */
+    boolean tryContinueWithOthers(List<Submission> landableChanges) {
+        followsRetry &= !omitIsolatedChanges(landableChanges).isEmpty();
+        return followsRetry;
     }
 
     void recordLanding(List<ChangeId> changes) {

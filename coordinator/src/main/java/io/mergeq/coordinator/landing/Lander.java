@@ -214,7 +214,7 @@ public final class Lander {
             return StepResult.CONTINUE;
         }
         reportRemoteError(state, changes.size() == 1 ? isolation.describeProblem() : message);
-        return isolation.hasOtherChanges(
+        return isolation.tryContinueWithOthers(
                         queue.readState(LandingState::readState).changes())
                 ? StepResult.CONTINUE
                 : StepResult.BACK_OFF;

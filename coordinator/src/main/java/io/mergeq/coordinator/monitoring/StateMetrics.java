@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.monitoring;
 
+import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.api.ApiJson;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.QueueView;
@@ -69,7 +70,7 @@ final class StateMetrics {
         addSeries(
                 "mergeq.workers.quarantined",
                 "Workers whose builds keep failing",
-                queue -> queue.getAttribution().getQuarantines().size());
+                queue -> StatusMapper.indexQuarantines(queue.getAttribution()).size());
         addSeries(
                 "mergeq.outage",
                 "1 if every build fails",

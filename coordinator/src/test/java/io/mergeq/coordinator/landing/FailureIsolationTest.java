@@ -2,6 +2,7 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import com.google.common.reflect.Reflection;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Submission;
@@ -89,6 +90,21 @@ class FailureIsolationTest {
         queue.assertLanded("other");
         queue.assertFailed("bad", FailureReason.PUSH_REJECTED, "aborted by hook");
         assertThat(queue.getMainline().getRemoteError()).isNull();
+    }
+
+    @Test
+    void isolatedChangeTakesTheOnlyPushThatARateLimitAllowsAfterABackoff() throws IOException {
+        queue.remote.installHook("reference-transaction", TRANSACTION_HOOK.formatted("! rm token 2>/dev/null"));
+        queue.submitChange("first", "y/first", "1");
+        queue.runBuilds("first");
+        runSteps(6);
+        queue.submitChange("second", "x/second", "1");
+        queue.runBuilds("second");
+        Files.createFile(Path.of(queue.remote.getUrl(), "token"));
+        runSteps(30);
+
+        queue.assertLanded("first");
+        assertThat(queue.getView().getPendingChanges()).hasSize(1);
     }
 
     @ParameterizedTest

@@ -41,7 +41,7 @@ class RemoteFaultTest {
         Path movedDirectory = Files.move(remoteDirectory, remoteDirectory.resolveSibling("moved"));
         assertBacksOff("does not appear to be a git repository");
         Files.move(movedDirectory, remoteDirectory);
-        assertRecovers();
+        assertRecoversInOrder();
     }
 
     @ParameterizedTest
@@ -141,20 +141,25 @@ class RemoteFaultTest {
             assertThat(queue.getMainline().getRemoteError()).doesNotContain(GitHttpServer.SECRET);
 
             server.setPasswordRevoked(false);
-            assertRecovers();
+            assertRecoversInOrder();
         }
     }
 
     @Test
     void splitsPushThatExceedsCommitLimit() throws IOException {
         queue.remote.installHook("update", "[ $1 != refs/heads/main ] || [ $(git rev-list --count $2..$3) -le 2 ]");
-        assertRecovers();
+        assertRecoversInOrder();
     }
 
     private void assertBacksOff(String expectedError) {
         assertThat(Stream.generate(queue::runStep).limit(16)).contains(Lander.StepResult.BACK_OFF);
         assertThat(queue.getMainline().getRemoteError()).contains(expectedError);
         assertThat(queue.getView().getPendingChanges()).hasSize(IDS.length);
+    }
+
+    private void assertRecoversInOrder() throws IOException {
+        assertRecovers();
+        queue.assertLanded(IDS);
     }
 
     private void assertRecovers() throws IOException {
