@@ -22,6 +22,9 @@ An unknown edge now widens the graph.
 | Every managed Maven module is a dependency | Not built. A root POM manages all modules, so all changes would conflict. A module that only a published artifact uses must be declared |
 | One query of `deps(//...)` | Not built. It fetches the repositories of all implicit dependencies |
 
+A second tester, a model, found three faults in the first version, all fixed: an image name such as `${a}:${b}` made a Maven module depend on all others; matching ids took 43 s for 800
+modules; and ordering 100 npm workspaces that the root all lists took 9 s.
+
 ## Cost
 With scripts in the root `package.json`, all changes conflict. Bazel's target command runs a second query and fetches the repositories that `BUILD` files name.
 Maven's starts Maven if a parent is remote. The times were not measured.

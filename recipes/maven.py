@@ -74,7 +74,8 @@ def list_referenced_ids(project: ElementTree.Element) -> set[str]:
     ignored_ids = managed_ids | set(project.iterfind(".//{*}exclusion/{*}artifactId"))
     settings = (COORDINATES.fullmatch(get_text(element)) for element in project.iterfind(".//{*}configuration//*"))
     return {get_text(element) for element in project.iterfind("*//{*}artifactId") if element not in ignored_ids} | {
-        coordinates[1] for coordinates in settings if coordinates
+        # Settings such as an image's name look alike, and an id that is only properties would match every module.
+        coordinates[1] for coordinates in settings if coordinates and PROPERTY.sub("", coordinates[1]).strip(".-_")
     }
 
 
@@ -82,7 +83,7 @@ def list_referenced_paths(project: ElementTree.Element, directory: Path) -> Iter
     """Returns the paths outside `directory` that settings name, such as shared sources or resources."""
     for element in project.iter():
         if not element.tag.endswith(("module", "subproject", "relativePath")):
-            text = OWN_DIRECTORY.sub(".", get_text(element))
+            text = OWN_DIRECTORY.sub(".", get_text(element)).replace("${project.parent.basedir}", "..")
             if root := ROOT_DIRECTORY.match(text):
                 yield Path("." + text[root.end() :])
             elif text.startswith(("../", "./../")):
@@ -91,6 +92,8 @@ def list_referenced_paths(project: ElementTree.Element, directory: Path) -> Iter
 
 def can_be_equal(first_id: str, second_id: str) -> bool:
     """A property matches any text, because a missing dependency could break the mainline."""
+    if "${" not in first_id and "${" not in second_id:
+        return first_id == second_id
     first, second = sorted((PROPERTY.split(first_id), PROPERTY.split(second_id)), key=len)
     if len(first) == 1:
         return bool(re.fullmatch(".*".join(map(re.escape, second)), first[0]))

@@ -107,12 +107,16 @@ def find_workspaces(location: str) -> set[str]:
     return {find_owner(Path(other), list_workspaces()) for other in reached if "node_modules" not in Path(other).parts} - {ROOT}
 
 
+def list_shared_workspaces() -> set[str]:
+    """npm installs the root's dependencies where every workspace finds them."""
+    return {name for location in list_requirements(ROOT) for name in find_workspaces(location)}
+
+
 @functools.cache
 def read_dependencies() -> dict[str, dict[str, int]]:
     """Returns the weight of each dependency of each target."""
     names = sorted(map(str, list_workspaces()))
-    # npm installs the root's dependencies where every workspace finds them.
-    shared = {name: 0 for location in list_requirements(ROOT) for name in find_workspaces(location)}
+    shared = dict.fromkeys(list_shared_workspaces(), 0)
     graph = {}
     for name in names:
         weights = dict(shared)
@@ -121,6 +125,13 @@ def read_dependencies() -> dict[str, dict[str, int]]:
         graph[name] = {other: weight for other, weight in weights.items() if other != name}
     # The root's scripts can use any workspace without declaring it.
     return {**graph, ROOT: dict.fromkeys(names, 0)} if list_scripts(ROOT) or not names else graph
+
+
+def list_build_order() -> list[str]:
+    """Returns all targets, dependencies first. Those of the root precede the other workspaces, and the root itself is last."""
+    declared = {name: {other: weight for other, weight in edges.items() if weight} for name, edges in read_dependencies().items()}
+    shared = find_reachable(list_shared_workspaces(), declared.__getitem__)
+    return sorted(sort_by_dependencies(declared), key=lambda name: (name == ROOT, name not in shared))
 
 
 def read_targets(_arguments: list[str]) -> list[Target]:
@@ -145,7 +156,7 @@ def build_targets(names: list[str] | None, arguments: list[str]) -> int:
         if not list_scripts(name):
             print(f"Target {name} has no build or test script, so only its dependents test it.", flush=True)
     # One order of all targets makes a result independent of the selection.
-    order = sort_by_dependencies(graph)
+    order = list_build_order()
     for script, selected in (("build", find_reachable(tested, graph.__getitem__)), ("test", tested)):
         for name in order:
             if name in selected and script in list_scripts(name):

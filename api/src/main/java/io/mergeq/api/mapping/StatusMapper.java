@@ -1,13 +1,11 @@
 package io.mergeq.api.mapping;
 
-import io.mergeq.core.attribution.AttributionView;
-import java.util.stream.Collectors;
-import java.util.Map;
 import io.mergeq.api.FaultStatus;
 import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.MainlineStatus.Breakage;
 import io.mergeq.api.MainlineStatus.Health;
 import io.mergeq.api.QueueSummary;
+import io.mergeq.core.attribution.AttributionView;
 import io.mergeq.core.attribution.Fault;
 import io.mergeq.core.attribution.Outage;
 import io.mergeq.core.mainline.LandingIntent;
@@ -16,6 +14,8 @@ import io.mergeq.core.mainline.MainlineRewrite;
 import io.mergeq.core.mainline.MainlineView;
 import io.mergeq.core.mainline.QueueMode;
 import io.mergeq.core.queue.LandingPause;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the queue's state to parts of response bodies. */
@@ -46,7 +46,9 @@ public final class StatusMapper {
                         (first, second) -> new FaultStatus(
                                 first.sinceMs(),
                                 first.build(),
-                                first.job() == null || second.job() == null ? null : first.job() + ", " + second.job())));
+                                first.job() == null || second.job() == null
+                                        ? null
+                                        : first.job() + ", " + second.job())));
     }
 
     public static @Nullable FaultStatus fromOutage(@Nullable Outage outage) {

@@ -1,9 +1,9 @@
 package io.mergeq.cli.client;
 
-import io.mergeq.cli.CommandException;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.CoordinatorList;
 import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.CommandException;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.config.ConfigException;
 import java.net.URI;

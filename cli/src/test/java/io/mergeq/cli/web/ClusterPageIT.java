@@ -3,7 +3,6 @@ package io.mergeq.cli.web;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.openqa.selenium.By;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.SignInCode;
 import io.mergeq.api.SubmitRequest;
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
 
 /** Drives the cluster view as an administrator, on three coordinators and two workers. */
 class ClusterPageIT {
@@ -153,7 +153,8 @@ class ClusterPageIT {
     void removesTheNoticeOfAnInvalidLinkAtASignIn() {
         browser.driver.get(config.urls().get(0) + "/#sign-in=invalid");
         browser.waitForCount("#notifications .banner", 1);
-        browser.driver.get(config.urls().get(0) + "/#sign-in=" + client.createSignInCode().code());
+        browser.driver.get(
+                config.urls().get(0) + "/#sign-in=" + client.createSignInCode().code());
         browser.waitForCount("#notifications .banner", 0);
     }
 
@@ -185,7 +186,8 @@ class ClusterPageIT {
         browser.waitForText("#notifications", "Set budget", "may have been applied");
 
         browser.waitForCount(".badge.unreachable", 2);
-        assertThat(browser.driver.findElement(By.tagName("main")).getCssValue("opacity")).isEqualTo("0.55");
+        assertThat(browser.driver.findElement(By.tagName("main")).getCssValue("opacity"))
+                .isEqualTo("0.55");
         browser.driver.navigate().refresh();
         browser.waitForCount(".badge.unreachable", 2);
         browser.waitForCount(".badge:is(.leader, .follower)", 0);

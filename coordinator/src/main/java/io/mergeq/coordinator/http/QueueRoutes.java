@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.http;
 
-import io.mergeq.api.FaultStatus;
 import io.mergeq.api.ClusterStatus;
+import io.mergeq.api.FaultStatus;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.config.Labels;
@@ -9,11 +9,9 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.monitoring.QueueMonitor;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.attribution.Fault;
 import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.FinalState;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.monitoring;
 
-import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.api.ApiJson;
+import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.ledger.BuildKind;

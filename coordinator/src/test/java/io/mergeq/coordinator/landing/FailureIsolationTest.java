@@ -2,13 +2,13 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import com.google.common.reflect.Reflection;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.GitException;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;

@@ -173,7 +173,7 @@ class RecipesIT {
         writePom("literal", "literal", formatDependency("money_2"));
         writePom("remote", "remote", parent.formatted("published"));
         writePom("shared", "shared", "<build><sourceDirectory>${basedir}/../money/src</sourceDirectory></build>");
-        writePom("other", "other", "");
+        writePom("other", "other", "<build><configuration><image>${name}:${version}</image></configuration></build>");
         writePom("two", "second", formatDependency("money_2"));
         Files.move(directory.resolve("two/pom.xml"), directory.resolve("two/second.xml"));
         writePom("two", "first", "");
