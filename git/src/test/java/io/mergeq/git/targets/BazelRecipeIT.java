@@ -77,12 +77,15 @@ class BazelRecipeIT {
     }
 
     @Test
-    void findsEdgesThatAreNoRuleInputs() throws IOException {
+    void findsEdgesThatAreNoRuleInputs() throws Exception {
         TestRemote remote = createWorkspace();
         remote.pushToMainline(Map.ofEntries(
                 Map.entry("WORKSPACE", "local_repository(name = 'vendor', path = 'vendor')\n"),
                 Map.entry(".bazelrc", BAZELRC + "build --//flags:flag=//configured --aspects=//lint:a.bzl%lint\n"),
                 Map.entry("lint/BUILD", formatRule("tool", "")),
+                Map.entry("configured/a.txt", ""),
+                Map.entry("compiler/a.txt", ""),
+                Map.entry("lint/a.txt", ""),
                 Map.entry("vendor/WORKSPACE", ""),
                 Map.entry("vendor/BUILD", formatRule("lib", "'@//lib'")),
                 Map.entry("indirect/BUILD", "filegroup(name = 'men\u00fc', srcs = ['@vendor//:lib'])\n"),
@@ -98,14 +101,15 @@ class BazelRecipeIT {
 
         Map<String, String> expectedTargets = Map.of(
                 "lib/a.txt", "//indirect:men\u00fc",
-                "configured/new.txt", "//app:app",
-                "compiler/new.txt", "//app:app",
-                "lint/new.txt", "//app:app",
+                "configured/a.txt", "//app:app",
+                "compiler/a.txt", "//app:app",
+                "lint/a.txt", "//app:app",
                 "teams/BUILD", "//private:a");
-        for (Map.Entry<String, String> entry : expectedTargets.entrySet()) {
-            remote.createBranch(entry.getKey(), Map.of(entry.getKey(), "package_group(name = 'all_teams') # edited\n"));
-            assertThat(analyzeBranch(remote, entry.getKey()).targets()).contains(entry.getValue());
-        }
+        assertThat(runShell(directory.resolve("clone"), "'" + RECIPE_DIRECTORY + "/print_targets.py' 2>/dev/null"))
+                .isZero();
+        GraphUnion graph = new GraphUnion(List.of(GraphParser.parseGraph("output", readOutput(), path -> true)));
+        expectedTargets.forEach((path, target) ->
+                assertThat(graph.findTransitiveDependents(graph.findOwners(List.of(path)))).as(path).contains(target));
     }
 
     @Test
