@@ -2,6 +2,7 @@ package io.mergeq.coordinator.http;
 
 import static io.mergeq.coordinator.http.ServerFixture.assertErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.api.ChangeFilter;
 import io.mergeq.api.ChangePage;
@@ -80,6 +81,19 @@ class ControlRoutesTest {
                         .code())
                 .isEqualTo(ErrorCode.STALE_CONTROL);
         assertThat(controls.listControls(null, 5).events()).hasSize(2);
+    }
+
+    /** An open bug: see journal/bug-k25-late-pause.md. */
+    @Test
+    void delayedPauseWithoutAVersionDoesNotUndoALaterResume() throws Exception {
+        sendControl("/v1/queue/pause", "{'reason':'incident'}");
+        controls.resumeLanding();
+        sendControl("/v1/queue/pause", "{'reason':'incident'}");
+
+        assertThatThrownBy(() -> assertThat(server.client.getQueueSummary().landingPause())
+                        .isNull())
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.mergeq.core.queue.FailureReason;
@@ -90,6 +91,21 @@ class FailureIsolationTest {
         queue.assertLanded("other");
         queue.assertFailed("bad", FailureReason.PUSH_REJECTED, "aborted by hook");
         assertThat(queue.getMainline().getRemoteError()).isNull();
+    }
+
+    /** An open bug: see journal/bug-git-transaction-hook-stops-landing.md. */
+    @Test
+    void failsAChangeThatATransactionHookDeclinesAlthoughAllOthersDependOnIt() throws IOException {
+        queue.remote.installHook(
+                "reference-transaction", TRANSACTION_HOOK.formatted("git cat-file -e $new:y/bad 2>/dev/null"));
+        queue.submitChange("bad", "y/bad", "1");
+        queue.submitChange("dependent", "y/other", "1");
+        queue.runBuilds("bad", "dependent");
+        runSteps(20);
+
+        assertThatThrownBy(() -> assertThat(queue.getChange("bad")).isNull())
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Control;
@@ -144,6 +145,23 @@ class JobFileTest {
         queue.runBuilds("edit");
         queue.runLander();
         queue.assertLanded("edit");
+    }
+
+    /** An open bug: see journal/bug-builds-known-k23-fix-of-jobs-cannot-land.md. */
+    @Test
+    void repairOfAJobThatNeverPassesIsBuiltWithItsOwnCommand() throws IOException {
+        queue.remote.pushToMainline(Map.of(JobFile.PATH, JOBS.replace("make", "never-passes")));
+        queue.runLander();
+        submitJobs(JOBS);
+        queue.fundBuild("edit");
+        List<String> requests = queue.getView().getLedger().getJobRuns().stream()
+                .map(run -> queue.machine.createBuildRequest(run).toString())
+                .toList();
+
+        assertThat(requests).isNotEmpty();
+        assertThatThrownBy(() -> assertThat(requests).anyMatch(request -> !request.contains("never-passes")))
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

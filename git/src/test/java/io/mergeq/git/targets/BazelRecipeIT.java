@@ -108,8 +108,10 @@ class BazelRecipeIT {
         assertThat(runShell(directory.resolve("clone"), "'" + RECIPE_DIRECTORY + "/print_targets.py' 2>/dev/null"))
                 .isZero();
         GraphUnion graph = new GraphUnion(List.of(GraphParser.parseGraph("output", readOutput(), path -> true)));
-        expectedTargets.forEach((path, target) ->
-                assertThat(graph.findTransitiveDependents(graph.findOwners(List.of(path)))).as(path).contains(target));
+        expectedTargets.forEach(
+                (path, target) -> assertThat(graph.findTransitiveDependents(graph.findOwners(List.of(path))))
+                        .as(path)
+                        .contains(target));
     }
 
     @Test

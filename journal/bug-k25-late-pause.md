@@ -1,0 +1,7 @@
+# A late pause without a version undoes a later resume (open)
+
+Found by a model, as a tester. A full pause and a drain need no `control_version`, so a delayed copy looks like a new request. The command line and the page always send the version.
+
+No fix is built. Requiring the version would break documented scripts that stop the queue in an emergency, and the late request only stops work.
+
+Expected failure: `ControlRoutesTest.delayedPauseWithoutAVersionDoesNotUndoALaterResume`.
