@@ -19,8 +19,11 @@ whole substitutions by their text. One of its own insertions, `|| accept`, turne
 
 Depth, length, the number of functions and the size of the result have limits.
 
-**Tests.** `ShellScriptPropertyTest` generates commands from 52 templates and fails each simple command in turn. It also mutates 20,000 commands and requires a script or a refusal.
+**Tests.** `ShellScriptPropertyTest` generates commands from templates and fails each simple command in turn. It also mutates 20,000 commands and requires a script or a refusal.
 With 1,500 seeds it found four faults in the new code, which are fixed: `exit 1` in a subshell was taken for a jump; a trap's failure was lost before `||`; one
-insertion had the wrong order; and Bash runs no `EXIT` trap in a substitution inside an `EXIT` trap, so the inserted handlers no longer use traps. CI runs 250 seeds.
+insertion had the wrong order; and Bash runs no `EXIT` trap in a substitution inside an `EXIT` trap, so the inserted handlers no longer use traps. CI runs 250 seeds. With more templates it later found a block before `||` inside a condition; 4,000 seeds now pass.
+
+A model, as reviewer, then found regressions, which are fixed. An exported function lacked the inserted `exit` and so hid a failure; it is now refused. A server in a subshell
+made it wait forever, which is refused too. `$(jobs | wc -l)` saw no jobs, and Bash 5.2 drops a `;` after a here-document in a substitution.
 
 **Cost.** Some commands that release 0.4 accepted are refused, above all `server & make test`, and `$(a 2>/dev/null)` now fails if `a` does.

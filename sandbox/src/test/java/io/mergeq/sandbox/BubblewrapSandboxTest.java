@@ -142,6 +142,18 @@ class BubblewrapSandboxTest {
         assertThat(listReadableFiles(SandboxConfig.DEFAULT)).containsExactly("home/tool/lib/a");
     }
 
+    /** An open bug: see journal/bug-builds-sandbox-shows-cluster-directory.md. */
+    @Test
+    void hidesADataDirectoryThatIsCreatedWhileACommandRuns() throws Exception {
+        RepeatedCommand command =
+                createCommand(SandboxConfig.DEFAULT.withWritablePaths(directory), "cat ../../later/process.lock");
+        command.runCommand(TIMEOUT);
+        writeFiles("later/process.lock");
+
+        assertThat(command.runCommand(TIMEOUT).output()).as("expected to fail").isNotEmpty();
+        command.stopSandbox();
+    }
+
     @Test
     void refusesToShowADataDirectory() throws Exception {
         writeFiles("jobs/mergeq-jobs");

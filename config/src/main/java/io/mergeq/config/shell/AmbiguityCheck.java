@@ -4,6 +4,8 @@ import io.mergeq.config.shell.Statement.Pipeline;
 import io.mergeq.config.shell.Statement.Substitution;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Refuses the constructs of {@code text} that do not say whether a failure is expected, or whose failure
@@ -16,9 +18,14 @@ record AmbiguityCheck(String text, Functions functions, boolean endsJobs, ErrorF
     static final String SCRIPT_ON_INPUT =
             "a script on standard input is not checked for failures; pass it to 'bash -c', or run a script file";
 
+    private static final String EXPORTED_FUNCTION =
+            "another shell would ignore failures in an exported function; put the function in a script file, or its commands in 'bash -c'";
+
     private static final String BLOCK_REMEDY =
             ", the shell ignores every failure in a block, function or substitution but the last; join its commands with"
                     + " '&&', end each in a loop with '|| exit', or put them in 'bash -c'";
+
+    private static final Pattern ALL_EXPORT_OPTION = Pattern.compile("(?:^| )([-+])(?:[b-z]*+a|[b-z]*+ allexport)");
 
     /** The names whose meaning the rewritten script relies on, besides {@link Command#isKnownProgram}. */
     private static final Set<String> RESERVED_NAMES =
@@ -41,6 +48,16 @@ record AmbiguityCheck(String text, Functions functions, boolean endsJobs, ErrorF
 
     void checkScript(List<Statement> statements) {
         checkBlock(statements, Context.TOP_LEVEL);
+        boolean exportsAll = false;
+        for (Command command : Statement.streamAllCommands(statements).toList()) {
+            String options = command.hasName("set") ? String.join(" ", command.getArguments()) : "";
+            Matcher allExport = ALL_EXPORT_OPTION.matcher(options);
+            if (allExport.find()) {
+                exportsAll = allExport.group(1).equals("-");
+            } else if (exportsAll && command.kind() == Command.Kind.FUNCTION_DEFINITION) {
+                throw createError(command.start() + 1, "after 'set -a', " + EXPORTED_FUNCTION);
+            }
+        }
     }
 
     private void checkBlock(List<Statement> block, Context context) {
@@ -64,6 +81,9 @@ record AmbiguityCheck(String text, Functions functions, boolean endsJobs, ErrorF
                 boolean isIgnored = index < evaluation.unhandledIndex && statement.ignoresFailure();
                 if (innerContext == Context.REQUIRED && !isIgnored) {
                     checkStatus(evaluation, index);
+                }
+                if (innerContext != Context.IGNORED && !isIgnored) {
+                    checkTestedBlocks(evaluation, index);
                 }
                 checkPipeline(pipeline, isIgnored ? Context.IGNORED : innerContext);
             }
@@ -94,6 +114,12 @@ record AmbiguityCheck(String text, Functions functions, boolean endsJobs, ErrorF
                     "a failure before '&& " + name + "' may be an error or a condition; put '" + name
                             + "' on its own line, or write 'if COMMAND; then " + name + "; fi'");
         }
+    }
+
+    /** Bash ignores {@code set -e} in a pipeline whose status is tested. */
+    private void checkTestedBlocks(Evaluation evaluation, int index) {
+        Pipeline pipeline = evaluation.statement.pipelines().get(index);
+        boolean handled = index < evaluation.unhandledIndex;
         if ((index < evaluation.requiredIndex || pipeline.negated())
                 && pipeline.commands().stream().anyMatch(functions::needsErrexit)) {
             throw createError(pipeline.getEnd(), (handled ? "before '||'" : "in a condition") + BLOCK_REMEDY);
@@ -109,6 +135,7 @@ record AmbiguityCheck(String text, Functions functions, boolean endsJobs, ErrorF
         }
         for (Command command : pipeline.commands()) {
             checkBuiltin(command);
+            checkSubshells(command);
             for (List<Statement> condition : command.conditions()) {
                 if (context != Context.IGNORED && functions.needsErrexit(condition)) {
                     throw createError(condition.get(0).end(), "in a condition" + BLOCK_REMEDY);
@@ -119,6 +146,21 @@ record AmbiguityCheck(String text, Functions functions, boolean endsJobs, ErrorF
             command.bodies().forEach(body -> checkBlock(body, bodyContext));
             command.substitutions().forEach(substitution -> checkSubstitution(substitution, context));
             command.nestedScript().ifPresent(script -> checkNestedScript(command, script, context));
+        }
+    }
+
+    /** Only the subshell that starts a job can get its status. */
+    private void checkSubshells(Command command) {
+        boolean isSubshell = command.kind() == Command.Kind.SUBSHELL;
+        if ((isSubshell && functions.abandonsJob(command.bodies().get(0)))
+                || command.substitutions().stream()
+                        .map(Substitution::statements)
+                        .anyMatch(functions::abandonsJob)
+                || command.nestedScript().stream()
+                        .anyMatch(script -> script.startsShell() && functions.abandonsJob(script.statements()))) {
+            throw createError(
+                    command.end(),
+                    "nothing waits for the status of a job in this subshell; add 'wait' to it. For a server, write 'COMMAND || true &'");
         }
     }
 
@@ -152,6 +194,10 @@ record AmbiguityCheck(String text, Functions functions, boolean endsJobs, ErrorF
         } else if (command.hasName("wait", "kill", "exit", "exec", "trap")
                 && Command.findNameIndex(command.words()) > 0) {
             throw createError(command.end(), "write '" + command.getName() + "' without 'command' or 'builtin'");
+        } else if (!functions.isEmpty()
+                && command.hasName("export", "declare", "typeset")
+                && arguments.stream().anyMatch(word -> word.matches("-\\w*f\\w*"))) {
+            throw createError(command.end(), EXPORTED_FUNCTION);
         } else if (command.hasName("wait") && arguments.stream().anyMatch(word -> word.matches("-(?![nf-]$).*"))) {
             throw createError(command.end(), "'wait' supports only the options -n and -f; write 'wait PID'");
         } else if (command.hasName("trap")

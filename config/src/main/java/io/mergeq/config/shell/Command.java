@@ -22,7 +22,8 @@ record Command(
         List<Substitution> substitutions,
         List<List<Statement>> conditions,
         List<List<Statement>> bodies,
-        Optional<NestedScript> nestedScript) {
+        Optional<NestedScript> nestedScript,
+        boolean hasHereDocument) {
     private static final Set<String> GREPS = Set.of("grep", "egrep", "fgrep", "zgrep", "rg");
     private static final Set<String> PREDICATES = Set.of("[", "test", "which", "type", "hash");
     private static final Set<String> FILTERS = Set.of(

@@ -33,11 +33,38 @@ final class Functions {
     private final List<Command> definitions;
     private final Set<String> namesNeedingErrexit;
     private final Set<String> namesHidingStatus;
+    private final Set<String> namesStartingJobs;
+    private final Set<String> namesEndingJobs;
 
     Functions(List<Command> definitions) {
         this.definitions = definitions;
         this.namesNeedingErrexit = findNames((body, names) -> needsErrexit(body, false, names));
         this.namesHidingStatus = findNames(Functions::mayExitWithZero);
+        this.namesStartingJobs = findNames(Functions::startsJob);
+        this.namesEndingJobs = findNames(Functions::endsJob);
+    }
+
+    boolean isEmpty() {
+        return definitions.isEmpty();
+    }
+
+    /** Returns whether {@code block} starts a job whose status matters, but has neither a {@code wait} nor a {@code kill}. */
+    boolean abandonsJob(List<Statement> block) {
+        return startsJob(block, namesStartingJobs) && !endsJob(block, namesEndingJobs);
+    }
+
+    private static boolean startsJob(List<Statement> block, Set<String> names) {
+        return block.stream().anyMatch(statement -> statement.isBackground() && !statement.ignoresFailure())
+                || Statement.streamCommands(block)
+                        .anyMatch(command -> names.contains(command.getName())
+                                || (command.kind() != Kind.FUNCTION_DEFINITION
+                                        && command.kind() != Kind.SUBSHELL
+                                        && command.bodies().stream().anyMatch(body -> startsJob(body, names))));
+    }
+
+    private static boolean endsJob(List<Statement> block, Set<String> names) {
+        return Statement.streamAllCommands(block)
+                .anyMatch(command -> command.hasName("wait", "kill") || callsAny(command, names));
     }
 
     /** Returns whether {@code command} may run shell code in the current process. */

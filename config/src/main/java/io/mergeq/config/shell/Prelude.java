@@ -21,6 +21,7 @@ final class Prelude {
     /**
      * The arrays are indexed by process id. {@code mergeq_jobs} has the shell of each job that has not been awaited, and
      * {@code mergeq_ignored} marks those whose status does not matter, such as the ones that this shell has terminated.
+     * A job that nothing awaits may also end by SIGTERM from a program such as pkill(1).
      * Bash forgets the number of a job that has ended, and its own {@code wait -n} overlooks such a job.
      */
     private static final String JOB_FUNCTIONS = """
@@ -41,20 +42,21 @@ final class Prelude {
               mergeq_pid=${mergeq_operand#-};
               case $mergeq_pid in ""|*[!0-9]*) mergeq_pid=0;; esac;
             };
+            mergeq_check_job() { local status=$?; [ "${mergeq_ignored[$1]-}" = ignored ] || return "$status"; };
             mergeq_wait_for_jobs() {
               local pid status=0;
               for pid in "${!mergeq_jobs[@]}"; do
                 if [ "${mergeq_jobs[pid]}" != "$BASHPID" ]; then :;
                 elif [ -z "${mergeq_ignored[pid]}" ]; then
                   [ "$1" = all ] || echo "mergeq: waiting for job $pid, which was neither awaited nor killed" >&2;
-                  wait "$pid" || status=$?;
+                  wait "$pid" || case $1:$? in remaining:143) ;; *) status=$?;; esac;
                 elif [ "$1" = all ]; then wait "$pid" || :; fi;
               done;
               return "$status";
             };
             mergeq_wait_for_next_job() {
               local pid status=0;
-              builtin wait -p pid "$@" || status=$?;
+              builtin wait -p pid "$@" || mergeq_check_job "${pid-0}" || status=$?;
               if [ -n "${pid-}" ]; then unset "mergeq_jobs[$pid]";
               elif [ "$status:$#" = 127:1 ]; then
                 for pid in "${!mergeq_jobs[@]}"; do [ "${mergeq_jobs[pid]}" != "$BASHPID" ] || { wait "$pid"; return; }; done;
@@ -71,7 +73,8 @@ final class Prelude {
               elif [ "$1" = -n ]; then mergeq_wait_for_next_job "$@" || status=$?;
               else
                 for operand; do
-                  mergeq_resolve_job "$operand"; builtin wait "$mergeq_operand" || status=$?; unset "mergeq_jobs[$mergeq_pid]";
+                  mergeq_resolve_job "$operand"; builtin wait "$mergeq_operand" || mergeq_check_job "$mergeq_pid" || status=$?;
+                  unset "mergeq_jobs[$mergeq_pid]";
                 done;
               fi;
               return "$status";
@@ -84,7 +87,7 @@ final class Prelude {
               for operand; do
                 mergeq_resolve_job "$operand"; operands+=("$mergeq_operand");
                 case ${signal#SIG} in TERM|KILL|INT|QUIT|15|9|2|3)
-                  ! builtin kill -0 -- "$mergeq_operand" 2>/dev/null || mergeq_ignored[mergeq_pid]=ignored;;
+                  ! builtin kill -0 -- "$mergeq_operand" 2>/dev/null || mergeq_ignored[mergeq_pid]=${mergeq_ignored[mergeq_pid]:-killed};;
                 esac;
               done;
               builtin kill -s "${signal#SIG}" -- "${operands[@]}";

@@ -22,6 +22,7 @@ final class ScriptEditor {
     private final boolean endsJobs;
 
     private int insertedLength;
+    private int substitutionDepth;
 
     /**
      * Where a block is.
@@ -82,16 +83,27 @@ final class ScriptEditor {
             }
         }
         if (statement.isBackground()) {
-            // A job is one process, so that its process id gives its whole status.
-            if (pipelines.size() > 1
-                    || pipelines.get(0).commands().size() > 1
-                    || functions.runsShellCode(pipelines.get(0).getLastCommand())) {
-                wrapRange(start, end, " ( ", " )");
-            }
-            String registration =
-                    statement.ignoresFailure() || !endsJobs ? " mergeq_add_job ignored; " : " mergeq_add_job ''; ";
-            wrapRange(statement.end(), statement.end(), "", registration);
+            editJob(statement);
         }
+    }
+
+    /** A job is one process, so that its process id gives its whole status. */
+    private void editJob(Statement statement) {
+        List<Pipeline> pipelines = statement.pipelines();
+        Pipeline first = pipelines.get(0);
+        boolean startsWithProgram = first.commands().size() == 1 && !functions.runsShellCode(first.getLastCommand());
+        String registration =
+                statement.ignoresFailure() || !endsJobs ? " mergeq_add_job ignored; " : " mergeq_add_job ''; ";
+        if (startsWithProgram && pipelines.size() == 2 && statement.ignoresFailure()) {
+            // For "server || true &", $! must be the server and not a subshell, so that "kill $!" ends it.
+            wrapRange(statement.end(), statement.end(), "", " fi; ");
+            wrapRange(first.start(), first.getEnd(), "", " &" + registration + "if ((0)); then :");
+            return;
+        }
+        if (!startsWithProgram || pipelines.size() > 1) {
+            wrapRange(first.start(), statement.getLastPipeline().getEnd(), " ( ", " )");
+        }
+        wrapRange(statement.end(), statement.end(), "", registration);
     }
 
     private void editPipeline(Pipeline pipeline, Context context) {
@@ -128,6 +140,10 @@ final class ScriptEditor {
                 && !arguments.isEmpty()
                 && !arguments.get(0).matches("-[lp]")) {
             wrapRange(command.start(), command.end(), "{ ", "; mergeq_extend_exit_trap; }");
+        }
+        if (substitutionDepth > 0 && command.hasHereDocument()) {
+            // In a substitution, Bash 5.2 drops the next ';' after a here-document, unless a redirection comes first.
+            wrapRange(command.start(), command.end(), "{ ", REPEAT_STATUS + " >&1; }");
         }
     }
 
@@ -174,7 +190,9 @@ final class ScriptEditor {
                     && command.words().isEmpty()
                     && index == substitutions.size() - 1
                     && !substitution.isProcessSubstitution();
+            substitutionDepth++;
             editBlock(substitution.statements(), new Context(false, context.reportsSubstitutions, !isReportedByBash));
+            substitutionDepth--;
             if (!isReportedByBash && context.reportsSubstitutions) {
                 reportFailure(substitution);
             }
@@ -186,7 +204,8 @@ final class ScriptEditor {
                 Statement.streamCommands(substitution.statements()).toList();
         int start = substitution.start();
         int end = substitution.end();
-        if (commands.stream().allMatch(command -> command.hasName("jobs"))) {
+        if (commands.isEmpty()
+                || (substitution.statements().size() == 1 && commands.get(0).hasName("jobs"))) {
             // A further subshell would have no jobs.
             return;
         }

@@ -100,11 +100,15 @@ final class ShellParser {
         int hereDocumentCount = scanner.getHereDocumentCount();
         Parts parts = new Parts();
         Kind kind = parseWordsOrBlocks(parts);
+        if (kind != Kind.SIMPLE) {
+            hereDocumentCount = scanner.getHereDocumentCount();
+        }
         while (scanner.acceptRedirection()) {}
+        boolean hasHereDocument = scanner.getHereDocumentCount() > hereDocumentCount;
         if (scanner.getTokenEnd() <= start) {
             throw scanner.createSyntaxError("expected a command");
         }
-        if (scanner.getHereDocumentCount() > hereDocumentCount && NestedScript.readsScriptFromInput(parts.words)) {
+        if (hasHereDocument && NestedScript.readsScriptFromInput(parts.words)) {
             throw ShellScanner.createError(text, start + 1, AmbiguityCheck.SCRIPT_ON_INPUT);
         }
         Optional<NestedScript> nestedScript = kind == Kind.SIMPLE
@@ -118,7 +122,8 @@ final class ShellParser {
                 scanner.takeSubstitutions(),
                 parts.conditions,
                 parts.bodies,
-                nestedScript);
+                nestedScript,
+                hasHereDocument);
         scanner.restoreSubstitutions(outerSubstitutions);
         scanner.decreaseDepth();
         return command;

@@ -23,9 +23,10 @@ class ShellScriptPropertyTest {
 
     /**
      * Each template runs all its parts and passes if they do. None handles a failure except by exiting. {@code @} stands for a
-     * block, {@code ^} for a quoted block, and {@code #} for a unique number.
+     * block, {@code ^} for a quoted block, {@code %} for a simple command, and {@code #} for a unique number.
      */
-    private static final List<String> TEMPLATES = """
+    private static final List<String> TEMPLATES =
+            """
             @; @
             @; true
             { @; } && { @; }; true
@@ -53,11 +54,13 @@ class ShellScriptPropertyTest {
             x=$( @ )
             x=$( @ )$( @ ) || exit 1
             export x="$( @ )"
-            : `@`
+            : `%`
             for i in $( @ ); do :; done
             [ -n "a$( @ )" ] || exit 1
             if [ -z "a$( @ )" ]; then :; fi
             head -n 1 <( @ )
+            { { @; } <<E#\\nE#\\n}
+            : "$({ @; } <<E#\\nE#\\n)"
             cat <<<"$( @ )"
             (exec true $( @ ))
             f#() { @; }; f#
@@ -78,7 +81,7 @@ class ShellScriptPropertyTest {
             bash -c ^
             sh -c ^ || exit 1
             env A=1 timeout 100 sh -ec ^
-            """.lines().toList();
+            """.lines().map(template -> template.replace("\\n", "\n")).toList();
 
     private static final List<String> FUZZ_TOKENS = List.of(
             " ",
@@ -150,6 +153,7 @@ class ShellScriptPropertyTest {
                         switch (character) {
                             case '@' -> generateBlock(depth - 1);
                             case '^' -> quoteText(generateBlock(depth - 1));
+                            case '%' -> generateBlock(0);
                             case '#' -> number;
                             default -> character;
                         });

@@ -85,6 +85,7 @@ class ShellScriptTest {
                 "false & true & wait $!; exit 0",
                 "for name in $(false | grep -v slow); do true; done",
                 "exec echo $(false)",
+                "echo \"$(false <<END\na\nEND\n)\"",
                 "echo `false | sed 's/\\.py$/.sh/'`",
                 "echo $(cat /nonexistent 2>/dev/null)",
                 "echo $(</nonexistent)",
@@ -159,6 +160,16 @@ class ShellScriptTest {
                 "sleep 60 & trap \"kill $!\" EXIT",
                 "sleep 60 & trap 'kill -s KILL $(jobs -p)' EXIT; exit",
                 "sleep 60 & kill -9 %1; wait",
+                "test \"$(cat <<END\na\nEND\n)\" = a",
+                "test \"$(cat <<'END' | sort | cat\na\nEND\n)\" = a",
+                "test \"$(sort <<END && true\na\nEND\n )\" = a",
+                "test \"$(grep a <<END\na\nEND\n)\" = a",
+                "grep -q a <(sort <<END\na\nEND\n)",
+                "sleep 60 & test $(jobs -r | wc -l) = 1; kill $(jobs -p | xargs)",
+                "sleep 60 & server=$!; trap 'sh -c \"kill $server\"' EXIT; true & wait $!",
+                "pid=$(sleep 60 >/dev/null || true & echo $!); until grep -qx sleep /proc/$pid/comm; do true; done; kill $pid",
+                "false || true & wait $!; false ||\n: & wait -n; wait",
+                "set -a; set +a; f() { true; }; f",
                 "test \"$(eval \"$(echo '{ sleep 0.3; printf a; } & wait')\"; printf b)\" = ab",
                 "sleep 60 & (wait); echo $(wait); kill $!",
                 "trap '[ -f /absent ] && false # comment' EXIT",
@@ -226,6 +237,11 @@ class ShellScriptTest {
             test() { make; }; test && make b @ rename it
             echo `echo \\`make\\`` @ write $(...)
             echo $((make) | cat) @ two subshells
+            f() { make || exit 1; }; export -f f @ exported function
+            set -ea; f() { make; } @ exported function
+            (cd web; server & echo $! >pid); kill $(cat pid) @ a job in this subshell
+            f() { server & echo $!; }; kill $(f) @ a job in this subshell
+            if { make a; make b; } || false; then true; fi @ before '||'
             make 'test @ the single quote is not closed
             make | | cat @ expected a command
             make; fi @ closes a block that is not open

@@ -178,6 +178,24 @@ class LeaseProtocolTest {
                         .isBetween(299_990L, 300_100L));
     }
 
+    /** An open bug: see journal/bug-k34-spurious-loss.md. */
+    @Test
+    void buildThatIsFundedWhileItsWorkerShutsDownIsNotLost() {
+        VirtualWorker worker = cluster.addWorker("leaving", 1);
+        cluster.loop.advanceTime(1_000);
+        worker.lossProbability = 1;
+        cluster.submitChange("short", "target", 1);
+        worker.worker.requestShutdown();
+        worker.lossProbability = 0;
+        cluster.addWorker("staying", 1);
+        cluster.loop.advanceTime(60_000);
+
+        assertThat(cluster.getFinalBuilds("short"))
+                .extracting(BuildRecord::result)
+                .as("expected to fail")
+                .contains(BuildResult.LOST);
+    }
+
     @Test
     void cleanShutdownReleasesSlotsAtOnce() {
         VirtualWorker worker = startLongBuild("b");
