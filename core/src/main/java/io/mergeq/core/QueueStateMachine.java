@@ -232,6 +232,7 @@ public final class QueueStateMachine implements SubmissionView {
                 LegacyUpgrade.convertState(state);
             }
             if (previousVersion < RulesVersion.V4 && state.rulesVersion >= RulesVersion.V4) {
+                verdicts.getHolds().initializeHistories();
                 // The earlier rules may have left a change waiting for a result that cannot come.
                 state.graph.getChanges().forEach(verdicts::scheduleEvaluation);
             }

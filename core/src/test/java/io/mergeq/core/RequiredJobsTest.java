@@ -291,6 +291,19 @@ class RequiredJobsTest {
                 Rejection.Reason.INVALID_ARGUMENT);
     }
 
+    @Test
+    void passedCheckNamesTheWorkerThatFinishedIt() {
+        BuildSpec check = fundMacosCheck();
+        openSession("macos-2", 1, "macos");
+        queue.applyCommand(new Command.CloseSession(macosSession, 0L));
+
+        queue.finishBuild(getRun(check, "macos"), PASSED);
+
+        assertThat(queue.getView().getAttribution().getPassedChecks())
+                .extracting(AttributionCheck::workerName)
+                .containsExactly("macos-2");
+    }
+
     private BuildSpec fundMacosCheck() {
         return fundBuild(new AttributionCommand.FundCheck(
                 AttributionCheck.Purpose.BASELINE, List.of("app/ui"), APP, macosSession, "macos"));

@@ -23,10 +23,13 @@ import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.mainline.QueueMode;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
+import io.mergeq.core.queue.Verdict;
 import io.mergeq.core.queue.VerdictManager;
 import java.util.ArrayList;
 import java.util.List;
@@ -169,7 +172,15 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
 
     @Override
     public void visit(AttributionCommand.RetryHeldChange command) throws CommandRejectedException {
-        verdicts.getHolds().retryChange(state.requirePendingOrHeldChange(command.change()));
+        PendingChange change = state.requirePendingOrHeldChange(command.change());
+        if (change.getHoldReason() != HoldReason.REWRITE_CONFLICT
+                || verdicts.getHolds().hasHeldParent(change)) {
+            verdicts.getHolds().retryChange(change);
+            return;
+        }
+        // It may merge although it contains removed commits, so it must not be built.
+        String message = "a force-push removed content that it builds on; rebase it and submit it again";
+        verdicts.resolveChange(change, new Verdict.Failed(FailureReason.MERGE_CONFLICT, message, null, null, null));
     }
 
     @Override

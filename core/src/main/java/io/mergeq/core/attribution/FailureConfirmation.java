@@ -13,7 +13,6 @@ import io.mergeq.core.queue.TargetSet;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.core.queue.VerdictRules;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -61,9 +60,6 @@ public final class FailureConfirmation {
 
     /** The failures of the change and of the dependents that included it, once they have been read. */
     private @Nullable List<BuildFailure> failuresWithChange;
-
-    /** A failure, and the last funded of the later checks that cover its targets together. */
-    private record Baseline(BuildFailure failure, AttributionCheck check, boolean isRunning) {}
 
     /** The workers on which another failure of {@code job} would confirm the verdict. */
     public record ConfirmingWorkers(@Nullable String job, Predicate<String> workerNames) {}
@@ -136,8 +132,9 @@ public final class FailureConfirmation {
         return state.ledger.getSessions().stream()
                 .filter(session -> state.ledger.acceptsJob(session, job)
                         && baselines.stream()
-                                .anyMatch(baseline -> Objects.equals(baseline.failure.getJob(), job)
-                                        && isTrustedWorker(session.workerName(), session.id(), baseline)))
+                                .anyMatch(baseline ->
+                                        Objects.equals(baseline.failure().getJob(), job)
+                                                && isTrustedWorker(session.workerName(), session.id(), baseline)))
                 .map(WorkerSession::workerName)
                 .collect(Collectors.toSet());
     }
@@ -147,8 +144,8 @@ public final class FailureConfirmation {
      * failures then tells a slow service from a build that is too large.
      */
     private boolean mayBeTransientTimeout(Baseline baseline) {
-        BuildRecord record = baseline.failure.build().getRecord();
-        if (!record.isTimeout() || baseline.failure.isCoveredBy(baseline.check)) {
+        BuildRecord record = baseline.failure().build().getRecord();
+        if (!record.isTimeout() || baseline.failure().isCoveredBy(baseline.check())) {
             return false;
         }
         long spanMs = failures.get(failures.size() - 1).getFinishedAtMs()
@@ -160,8 +157,9 @@ public final class FailureConfirmation {
         List<Build> lossesAfterCheck = failures.stream()
                 .filter(loss -> baselines.stream()
                         .anyMatch(baseline -> followsCheck(loss.build(), baseline)
-                                && loss.build().getSpec().fundedAtMs() >= baseline.check.passedAtMs()
-                                && loss.hasSameJob(baseline.failure)
+                                && loss.build().getSpec().fundedAtMs()
+                                        >= baseline.check().passedAtMs()
+                                && loss.hasSameJob(baseline.failure())
                                 && ranOnTrustedWorker(loss, baseline)))
                 .map(BuildFailure::build)
                 .toList();
@@ -218,49 +216,19 @@ public final class FailureConfirmation {
     private List<Baseline> listBaselines(Collection<AttributionCheck> checks) {
         return firstFailures.stream()
                 .filter(failure -> !state.attribution.hasMainlineFaultOn(failure.getTargets()))
-                .flatMap(failure -> Stream.concat(
-                        checks.stream()
-                                .filter(failure::isCoveredBy)
-                                .map(check -> new Baseline(failure, check, isRunning(check))),
-                        Stream.ofNullable(findSplitBaseline(failure, checks))))
+                .flatMap(failure -> Baseline.streamBaselines(state, failure, checks))
                 .toList();
-    }
-
-    /** Returns the baseline of the earliest {@code checks} that cover {@code failure} together, although none does alone. */
-    private @Nullable Baseline findSplitBaseline(BuildFailure failure, Collection<AttributionCheck> checks) {
-        List<String> targets = failure.getTargets();
-        if (state.rulesVersion < RulesVersion.V4 || targets.size() == 1) {
-            return null;
-        }
-        List<AttributionCheck> parts = checks.stream()
-                .filter(check -> failure.precedesCheck(check) && !failure.isCoveredBy(check))
-                .sorted(Comparator.comparingLong(check -> check.build().value()))
-                .toList();
-        boolean isRunning = false;
-        for (AttributionCheck part : parts) {
-            List<String> remainingTargets = part.listUncoveredTargets(targets);
-            isRunning |= remainingTargets.size() < targets.size() && isRunning(part);
-            if (remainingTargets.isEmpty()) {
-                return new Baseline(failure, part, isRunning);
-            }
-            targets = remainingTargets;
-        }
-        return null;
-    }
-
-    private boolean isRunning(AttributionCheck check) {
-        return state.attribution.runningChecks.containsKey(check.build());
     }
 
     private boolean isIsolatedFailure(Baseline baseline) {
-        BuildFailure first = baseline.failure;
+        BuildFailure first = baseline.failure();
         return wasFarmWorking(first)
                 && !isOutlivedByRetry(first)
                 && streamFailuresWithChange()
                         .anyMatch(second -> !second.equals(first)
                                 && second.hasSameJob(first)
                                 && !mayShareJobOutage(first, second)
-                                && hasPassBetweenEnds(baseline.check, first, second)
+                                && hasPassBetweenEnds(baseline.check(), first, second)
                                 && (!second.getWorkerName().equals(first.getWorkerName()) || isOnlyWorker(first))
                                 && ranOnTrustedWorker(second, baseline)
                                 && ((first.namedTargets().isEmpty()
@@ -305,7 +273,7 @@ public final class FailureConfirmation {
 
     private boolean isAwaitingResult(Baseline baseline) {
         return change.runningBuilds.stream().anyMatch(build -> followsCheck(build, baseline))
-                || (baseline.isRunning
+                || (baseline.isRunning()
                         && streamRepeatedFailures(baseline).findAny().isPresent());
     }
 
@@ -313,13 +281,13 @@ public final class FailureConfirmation {
 
         return failures.stream()
                 .filter(failure -> followsCheck(failure.build(), baseline)
-                        && failure.hasSameJob(baseline.failure)
-                        && (failure.hasSameSymptom(baseline.failure)
+                        && failure.hasSameJob(baseline.failure())
+                        && (failure.hasSameSymptom(baseline.failure())
                                 || failures.size() >= FAILURES_WITHOUT_COMMON_SYMPTOM));
     }
 
     private static boolean followsCheck(Build build, Baseline baseline) {
-        return build.getId().isAfter(baseline.check.build());
+        return build.getId().isAfter(baseline.check().build());
     }
 
     /** Returns whether a retry has already run much longer than {@code failure}, which may then have been transient. */
@@ -337,17 +305,18 @@ public final class FailureConfirmation {
     }
 
     private boolean isTrustedWorker(String workerName, SessionId session, Baseline baseline) {
-        String checkWorkerName = baseline.check.workerName();
+        String checkWorkerName = baseline.check().workerName();
         if (workerName.equals(checkWorkerName)) {
             return true;
         }
-        if (workerName.equals(baseline.failure.getWorkerName())) {
-            return isOnlyWorker(baseline.failure) && hasPassedSince(workerName, baseline);
+        if (workerName.equals(baseline.failure().getWorkerName())) {
+            return isOnlyWorker(baseline.failure()) && hasPassedSince(workerName, baseline);
         }
         // A CI job may run only one build and so never show a pass, but the jobs of one platform are alike.
-        boolean isAlike = state.rulesVersion < RulesVersion.V4 || (baseline.check.isCiJob() && session.isJobSession());
+        boolean isAlike =
+                state.rulesVersion < RulesVersion.V4 || (baseline.check().isCiJob() && session.isJobSession());
         return hasPassedSince(workerName, baseline)
-                || (isAlike && !state.ledger.hasActiveWorker(baseline.failure.getJob(), checkWorkerName::equals));
+                || (isAlike && !state.ledger.hasActiveWorker(baseline.failure().getJob(), checkWorkerName::equals));
     }
 
     private boolean isOnlyWorker(BuildFailure failure) {
@@ -356,7 +325,8 @@ public final class FailureConfirmation {
 
     private boolean hasPassedSince(String workerName, Baseline baseline) {
         return state.attribution
-                .getLastPassedBuild(WorkerSession.createWorkerKey(workerName, baseline.failure.getJob()))
-                .isAfter(baseline.failure.getId());
+                .getLastPassedBuild(WorkerSession.createWorkerKey(
+                        workerName, baseline.failure().getJob()))
+                .isAfter(baseline.failure().getId());
     }
 }

@@ -125,7 +125,7 @@ public sealed interface AttributionCommand extends Command.FailureCommand {
         }
     }
 
-    /** Releases a held change whose stack parent is not held, although its hold reason still applies. */
+    /** Releases a held change whose stack parent is not held, although its hold reason still applies. A rewrite conflict fails it. */
     record RetryHeldChange(ChangeId change) implements AttributionCommand {
         @Override
         public int getMinRulesVersion() {

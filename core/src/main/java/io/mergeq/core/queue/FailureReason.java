@@ -6,7 +6,7 @@ public enum FailureReason {
     BUILD_FAILED,
     /** The stack parent failed or was cancelled. */
     PARENT_NOT_LANDED,
-    /** Its builds were lost repeatedly, on distinct workers, while other builds completed. */
+    /** Its builds were lost repeatedly, on enough workers, although a check of the mainline passed. */
     BUILDS_LOST,
     /** It has a textual conflict with the mainline. */
     MERGE_CONFLICT,

@@ -74,6 +74,15 @@ public final class HoldManager {
         }
     }
 
+    /** Gives the holds from before rules version 4 a history, as if they began now. */
+    public void initializeHistories() {
+        state.mainline
+                .heldChanges
+                .values()
+                .forEach(change ->
+                        change.holdHistory = new HoldHistory(change.getSequence(), state.timeMs, 0, 0, List.of()));
+    }
+
     public void retryChange(PendingChange root) throws CommandRejectedException {
         if (root.holdReason == null || hasHeldParent(root)) {
             throw new CommandRejectedException(
@@ -210,10 +219,7 @@ public final class HoldManager {
 
     private void releaseChange(PendingChange change) {
         state.mainline.heldChanges.remove(change.getId());
-        if (state.rulesVersion >= RulesVersion.V4) {
-            // The hold may have begun under an earlier version, which stored no history.
-            change.holdHistory = change.getHoldHistory();
-        }
+
         change.resetForRelease(state.nextSequence++);
         state.addToGraph(change);
         state.events.add(new MainlineEvent.ChangeReleased(

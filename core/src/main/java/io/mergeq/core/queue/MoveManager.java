@@ -114,20 +114,21 @@ final class MoveManager {
     /** Refutes the builds that have {@code change} and one of {@code passedChanges} in their former order. */
     private void refuteReorderedBuilds(
             PendingChange change, List<PendingChange> passedChanges, Set<PendingChange> affectedChanges) {
-        for (PendingChange head : change.getDependents()) {
-            if (head.fundedBuildCount > 0) {
-                builds.refuteBuilds(
-                        head, change, false, build -> passedChanges.stream().anyMatch(build::includesDependency));
-                affectedChanges.add(head);
-            }
+        for (PendingChange head : change.conflicts.listBuiltDependents()) {
+            builds.refuteBuilds(
+                    head, change, false, build -> passedChanges.stream().anyMatch(build::includesDependency));
+            affectedChanges.add(head);
         }
     }
 
     /** Updates the builds after each of {@code dependencies} has come ahead of each of {@code dependents}. */
     private void reverseEdges(List<PendingChange> dependencies, List<PendingChange> dependents) {
         SequenceSet sequences = PendingChange.collectSequences(dependencies);
+        List<PendingChange> builtDependencies = dependencies.stream()
+                .filter(dependency -> dependency.fundedBuildCount > 0)
+                .toList();
         for (PendingChange dependent : dependents) {
-            dependencies.forEach(dependency -> builds.refuteBuilds(dependency, dependent, false));
+            builtDependencies.forEach(dependency -> builds.refuteBuilds(dependency, dependent, false));
             if (dependent.fundedBuildCount > 0) {
                 dependent.getBuilds().forEach(build -> build.addDependencies(sequences));
                 state.graph.omissions.addOmissions(dependent, dependencies);

@@ -63,13 +63,13 @@ final class PrerequisiteRule {
     static Stream<PendingChange> streamHeldPredecessors(QueueState state, PendingChange change) {
         Stream<PendingChange> heldChanges = state.mainline.heldChanges.values().stream();
         if (state.rulesVersion >= RulesVersion.V4) {
-            return heldChanges.filter(held -> isAcceptedBefore(held, change));
+            // A change that arrives while an earlier one no longer merges was not written on top of it.
+            return heldChanges.filter(held -> isAcceptedBefore(held, change)
+                    && streamHeldStack(state, held)
+                            .noneMatch(member -> member.holdReason == HoldReason.REWRITE_CONFLICT
+                                    && member.getHoldHistory().heldAtMs() < change.getAcceptedAtMs()));
         }
-        return heldChanges.filter(held -> Stream.iterate(
-                        held,
-                        Objects::nonNull,
-                        member ->
-                                state.mainline.heldChanges.get(member.getSpec().parent()))
+        return heldChanges.filter(held -> streamHeldStack(state, held)
                 .allMatch(member -> V3_AWAITED_HOLDS.contains(member.holdReason) && isAcceptedBefore(member, change)));
     }
 
@@ -103,6 +103,14 @@ final class PrerequisiteRule {
             }
         }
         return result;
+    }
+
+    /** Returns {@code change} and its held stack ancestors. */
+    private static Stream<PendingChange> streamHeldStack(QueueState state, PendingChange change) {
+        return Stream.iterate(
+                change,
+                Objects::nonNull,
+                member -> state.mainline.heldChanges.get(member.getSpec().parent()));
     }
 
     private static boolean isAcceptedBefore(PendingChange first, PendingChange second) {

@@ -184,7 +184,7 @@ public final class VerdictManager {
             rejectChange(change, failed);
         } else if (state.rulesVersion < RulesVersion.V3) {
             LegacyVerdicts.applyBuildFailure(state, this, change, failed);
-        } else if (restoreOrderForPrerequisite(change, failed)) {
+        } else if (!mayBeCausedByMainline(change, failed) && restoreOrderForPrerequisite(change, failed)) {
             // The move waits for the open intent. Without a deferral, a planner would propose the failure in every
             // round.
             if (state.mainline.intent != null) {
@@ -195,6 +195,13 @@ public final class VerdictManager {
         } else {
             failOrHoldChange(change, failed);
         }
+    }
+
+    /** Such a failure is deferred, so that an urgent fix of the mainline keeps its urgency. */
+    private boolean mayBeCausedByMainline(PendingChange change, Verdict.Failed failed) {
+        return state.rulesVersion >= RulesVersion.V4
+                && state.attribution.hasMainlineFaultOn(
+                        failed.target() == null ? change.getSpec().targets() : List.of(failed.target()));
     }
 
     /** Applies a failure that needs no confirmation, unless {@code change} may need an earlier change. */
@@ -251,7 +258,10 @@ public final class VerdictManager {
             return mergeFailure;
         }
         if (VerdictRules.hasReachedLossLimit(change, state)) {
-            String message = VerdictRules.MAX_LOST_BUILDS + " builds were lost while other builds completed";
+            String message = VerdictRules.MAX_LOST_BUILDS
+                    + (state.rulesVersion >= RulesVersion.V4
+                            ? " builds were lost although a check of the mainline passed"
+                            : " builds were lost while other builds completed");
             return new Verdict.Failed(FailureReason.BUILDS_LOST, message, null, null, null);
         }
         DeferredFailure deferred = change.deferredFailure;

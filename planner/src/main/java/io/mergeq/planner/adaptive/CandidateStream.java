@@ -9,8 +9,10 @@ import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.CancelReason;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,8 @@ final class CandidateStream {
     /** A less clear build is not expected to settle the outcome of its head. */
     private static final double MIN_CONCLUSIVE_PROBABILITY = 0.4;
 
+    private record ValuedBuild(Build build, double value) {}
+
     private final Head head;
     private final PlanningContext context;
     private final long nowMs;
@@ -53,8 +57,9 @@ final class CandidateStream {
     private @Nullable CandidatePath nextPath;
     private @Nullable CandidatePath bestPath;
     private double bestValue;
-    private @Nullable Build worstBuild;
-    private double worstValue = Double.POSITIVE_INFINITY;
+    /** The running builds that this round has not preempted, least valuable first. */
+    private final PriorityQueue<ValuedBuild> runningBuilds =
+            new PriorityQueue<>(2, Comparator.comparingDouble(ValuedBuild::value));
 
     CandidateStream(Head head, Head[] dependencies, PlanningContext context, long nowMs) {
         this.head = head;
@@ -115,13 +120,12 @@ final class CandidateStream {
         return command;
     }
 
-    @Nullable
-    Build getWorstBuild() {
-        return worstBuild;
+    Build takeWorstBuild() {
+        return runningBuilds.remove().build;
     }
 
     double getWorstValue() {
-        return worstValue;
+        return runningBuilds.isEmpty() ? Double.POSITIVE_INFINITY : runningBuilds.element().value;
     }
 
     /** Returns the paths that are decided or running, and the likeliest path that is neither. */
@@ -181,10 +185,7 @@ final class CandidateStream {
         }
         // Preemption forfeits the elapsed time and saves only the remaining time.
         value *= Math.pow(1 + elapsedMs / remainingMs, context.parameters().progressExponent());
-        if (value < worstValue) {
-            worstValue = value;
-            worstBuild = build;
-        }
+        runningBuilds.add(new ValuedBuild(build, value));
         double detectedShare =
                 SURVIVAL_EVIDENCE_SHARE * (1 - context.durations().getSurvivalRatio(elapsedMs));
         head.untestedRiskFactor = Bounds.min(head.untestedRiskFactor, 1 - detectedShare);

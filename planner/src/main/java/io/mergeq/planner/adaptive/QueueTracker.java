@@ -34,6 +34,9 @@ final class QueueTracker implements QueueObserver {
     /** A cause involves at most two changes, and the later entries of a hint are mostly wrong. */
     private static final int MAX_HINT_COUNT = 2;
 
+    /** Each insertion reads all conflicting changes, so more moved changes than this enter the window in the steps of a round. */
+    private static final int MAX_INSERTED_CHANGES = 64;
+
     private final QueueView queue;
     private final PlannerParameters parameters;
     private final FailurePriors priors = new FailurePriors();
@@ -84,10 +87,15 @@ final class QueueTracker implements QueueObserver {
     /** Does what must wait until all events of a transition have been observed, because it reads the queue's state. */
     void completeTransition() {
         if (!movedChanges.isEmpty()) {
-            movedChanges.stream()
+            List<PendingChange> changes = movedChanges.stream()
                     .flatMap(id -> Stream.ofNullable(queue.findPendingChange(id)))
                     .sorted(PendingChange.QUEUE_ORDER)
-                    .forEach(this::insertMovedChange);
+                    .toList();
+            if (changes.size() <= MAX_INSERTED_CHANGES) {
+                changes.forEach(this::insertMovedChange);
+            } else {
+                discardHeadsBehind(changes.get(0));
+            }
             movedChanges.clear();
             window.reloadChanges();
         }
@@ -266,11 +274,15 @@ final class QueueTracker implements QueueObserver {
         if (change.allDependenciesMatch(dependency -> graph.findHead(dependency.getId()) != null)) {
             Arrays.stream(graph.listDependents(addHead(change))).forEach(evaluator::updateHead);
         } else if (change.getDependents().stream().anyMatch(dependent -> graph.findHead(dependent.getId()) != null)) {
-            graph.getHeads().stream()
-                    .filter(head -> head.rank > change.getRank())
-                    .toList()
-                    .forEach(this::discardHead);
+            discardHeadsBehind(change);
         }
+    }
+
+    private void discardHeadsBehind(PendingChange change) {
+        graph.getHeads().stream()
+                .filter(head -> head.rank > change.getRank())
+                .toList()
+                .forEach(this::discardHead);
     }
 
     private void learnOutcome(ChangeOutcome outcome) {

@@ -120,9 +120,9 @@ final class ValueAllocator {
             if (requiredValue >= price && candidates.countAbove(requiredValue, freeCount + 1) <= freeCount) {
                 return commands;
             }
-            runningBuilds.removeEntry(head.preemptionEntry);
-            Build build = Objects.requireNonNull(
-                    Objects.requireNonNull(head.candidates).getWorstBuild());
+            CandidateStream stream = Objects.requireNonNull(head.candidates);
+            Build build = stream.takeWorstBuild();
+            runningBuilds.setPriority(head.preemptionEntry, -stream.getWorstValue());
             if (!ledger.getDrainedWorkers().contains(build.getSpec().workerName())) {
                 commands.add(new Command.PreemptBuild(build.getId()));
             }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The number of targets that one check may have. A union of targets can exceed the build timeout although each of them passes,
- * so such a check halves the limit. A check that passes in less than half of that time raises it again.
+ * so such a check halves the limit. After two in a row the mainline may hang, which
+ * only a check of one target shows. A check that passes in less than half of that time raises it again.
  */
 final class CheckSizeLimit implements Monitor {
     /** Bounds the size of a command. */
@@ -23,6 +24,7 @@ final class CheckSizeLimit implements Monitor {
     private final AttributionView attribution;
     private int targetCount = MAX_TARGET_COUNT;
     private long timeoutMs;
+    private boolean hasLatestCheckTimedOut;
 
     CheckSizeLimit(AttributionView attribution) {
         this.attribution = attribution;
@@ -40,11 +42,16 @@ final class CheckSizeLimit implements Monitor {
         BuildRecord record = build.getRecord();
         List<String> targets = build.getHead().getSpec().targets();
         if (record.result() == BuildResult.PASSED) {
+            hasLatestCheckTimedOut = false;
             if (2 * record.getDurationMs() < timeoutMs) {
                 targetCount = Math.min(MAX_TARGET_COUNT, Math.max(targetCount, 2 * targets.size()));
             }
         } else if (targets.size() > 1 && record.failedTargets().isEmpty() && mayHaveTimedOut(record, targets)) {
-            targetCount = Math.min(targetCount, targets.size() / 2);
+            // A check that was funded under a higher limit is no second timeout of the current one.
+            targetCount = hasLatestCheckTimedOut && targets.size() <= targetCount
+                    ? 1
+                    : Math.min(targetCount, targets.size() / 2);
+            hasLatestCheckTimedOut = true;
             timeoutMs = record.getDurationMs();
         }
     }

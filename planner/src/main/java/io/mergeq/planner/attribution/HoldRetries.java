@@ -36,7 +36,7 @@ final class HoldRetries implements Monitor {
     /** A retry behind the fix would land ahead of earlier held changes, so a possible repair postpones it by this many first delays. */
     private static final int REPAIR_DELAY_FACTOR = 8;
 
-    /** The time in which an operator can undo a force-push. A change that still does not merge then fails. */
+    /** The time in which an operator can undo a force-push. A change that still conflicts with it then fails. */
     private static final long REWRITE_CONFLICT_DELAY_MS = 24 * 3_600_000;
 
     /** The retried changes on broken targets become dependencies of a fix that arrives meanwhile, and delay it. */

@@ -71,6 +71,9 @@ final class WorkerMonitor implements Monitor {
 
     private boolean mayDiscard = true;
 
+    /** The last build that was funded before the latest outage ended. It may fail long after that end. */
+    private long lastOutageBuildId;
+
     /** The mean score of a worker at its passes, which defects and flakes cause. */
     private double meanHealthyScore;
 
@@ -141,6 +144,8 @@ final class WorkerMonitor implements Monitor {
         } else if (event instanceof AttributionEvent.OutageBegan || event instanceof QueueEvent.JobsRequired) {
             streaks.clear();
             candidates.clear();
+        } else if (event instanceof AttributionEvent.OutageEnded) {
+            lastOutageBuildId = queue.getLastBuildId();
         }
     }
 
@@ -195,6 +200,7 @@ final class WorkerMonitor implements Monitor {
         if (attribution.getQuarantines().containsKey(name)) {
             mayDiscard = true;
         } else if (!hasOtherCause(failure.getTargets())
+                && failure.getId().value() > lastOutageBuildId
                 && queue.getLedger().findSession(failure.build().getSpec().session()) != null) {
             Streak streak = streaks.computeIfAbsent(name, unused -> new Streak());
 
@@ -215,6 +221,7 @@ final class WorkerMonitor implements Monitor {
     private void addContradiction(BuildFailure failure) {
         Streak streak = streaks.get(failure.getWorkerKey());
         if (streak != null
+                && failure.getId().value() > lastOutageBuildId
                 && streak.contradictedBuilds.size() < MAX_QUARANTINE_SCORE
                 && streak.contradictedBuilds.add(failure.getId())) {
             addPoints(streak, failure, WORKER_ERROR_POINTS);

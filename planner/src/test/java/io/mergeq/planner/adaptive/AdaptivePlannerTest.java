@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
@@ -287,5 +288,63 @@ class AdaptivePlannerTest {
         queue.runRoundsUntilIdle();
 
         assertThat(queue.getChargedBuilds(BuildState.RUNNING)).hasSize(1);
+    }
+
+    @Test
+    void moveOfADeepStackTakesLittleWorkAtOnce() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
+        queue.submitChange("c0", "t");
+        IntStream.range(1, 1_000).forEach(index -> queue.submitStackedChange("c" + index, "c" + (index - 1), "t"));
+        AdaptivePlanner planner = (AdaptivePlanner) queue.getPlanner();
+        long previousWorkCount = planner.getWorkCount();
+
+        queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("c999"), true, "admin"));
+
+        assertThat(planner.getWorkCount() - previousWorkCount).isLessThan(50_000);
+        queue.passPlannedBuilds("c0");
+    }
+
+    @Test
+    void preemptsTheDoomedBuildsBehindAFailureInOneRound() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 800);
+        IntStream.rangeClosed(0, 200).forEach(index -> queue.submitChange("c" + index, "t"));
+        queue.runRoundsUntilIdle();
+        queue.advanceTime(60_000);
+        queue.runRoundsUntilIdle();
+        List.copyOf(queue.getChange("c5").getRunningBuilds()).forEach(build -> queue.finishBuild(build, FAILED, "t"));
+        for (int count = 0; count < 2; count++) {
+            queue.finishBuild(queue.fundBuild("c5", PROBE), FAILED, "t");
+        }
+        for (boolean isPrepared = false; !isPrepared; ) {
+            isPrepared = queue.getPlanner().prepareRound(60_000);
+        }
+        queue.runRound();
+        int cancellingCount = queue.getChargedBuilds(BuildState.CANCELLING).size();
+
+        queue.runRoundsUntilIdle();
+
+        assertThat(cancellingCount).isPositive();
+        assertThat(queue.getChargedBuilds(BuildState.CANCELLING)).hasSize(cancellingCount);
+    }
+
+    @Test
+    void lowerBudgetCancelsNoBuild() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 800);
+        IntStream.range(0, 30).forEach(index -> queue.submitChange("first" + index, "first" + index));
+        queue.runRoundsUntilIdle();
+        queue.advanceTime(30_000);
+        IntStream.range(0, 30).forEach(index -> queue.passPlannedBuilds("first" + index));
+        queue.getChargedBuilds(BuildState.CANCELLING).forEach(build -> queue.finishBuild(build, BuildResult.CANCELLED));
+        IntStream.range(0, 90).forEach(index -> queue.submitChange("c" + index, "t" + index % 2));
+        queue.runRoundsUntilIdle();
+        int cancellingCount = queue.getChargedBuilds(BuildState.CANCELLING).size();
+
+        queue.applyCommand(new Control.SetBudget(2, "admin"));
+        for (int second = 0; second < 10; second++) {
+            queue.advanceTime(1_000);
+            queue.runRoundsUntilIdle();
+        }
+
+        assertThat(queue.getChargedBuilds(BuildState.CANCELLING)).hasSize(cancellingCount);
     }
 }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.Transition;
+import io.mergeq.core.attribution.Outage;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
@@ -66,8 +68,24 @@ class WorkerMonitorTest {
                 .noneMatch(AttributionCommand.QuarantineWorker.class::isInstance);
     }
 
-    /** Builds a new change with a target of its own. */
-    private void runBuild(String workerName, BuildReport report) {
+    @Test
+    void buildsThatAnOutageFailsAfterItsEndCauseNoQuarantine() {
+        applyCommand(new Control.SetBudget(10, "admin"));
+        applyCommand(new Command.OpenSession(new SessionId("large"), "large", 10));
+        applyCommand(new AttributionCommand.SetOutage(new Outage(0, new BuildId(1), false)));
+        IntStream.range(0, 6).forEach(index -> fundBuild("large"));
+        applyCommand(new AttributionCommand.SetOutage(null));
+
+        for (Build build : machine.getView().getLedger().getSessionBuilds(new SessionId("large"))) {
+            applyCommand(new Command.FinishBuild(build.getId(), build.getSpec().session(), FAILURE));
+        }
+
+        assertThat(attribution.planRound(0, /* includesAllMonitors= */ true))
+                .noneMatch(AttributionCommand.QuarantineWorker.class::isInstance);
+    }
+
+    /** Funds a build of a new change with a target of its own. */
+    private ChangeId fundBuild(String workerName) {
         ChangeId id = new ChangeId("c" + machine.getView().getNextSequence());
         applyCommand(new Command.SubmitChange(new Submission(
                 new ChangeSpec(id, "author", "", List.of(id.value()), 1, null),
@@ -77,6 +95,11 @@ class WorkerMonitorTest {
         WORKERS.forEach(name -> applyCommand(new Control.SetWorkerDrained(name, !name.equals(workerName), "admin")));
         applyCommand(new Command.FundBuild(id, BuildKind.SPECULATIVE, List.of()));
         WORKERS.forEach(name -> applyCommand(new Control.SetWorkerDrained(name, false, "admin")));
+        return id;
+    }
+
+    private void runBuild(String workerName, BuildReport report) {
+        ChangeId id = fundBuild(workerName);
         applyCommand(new Command.FinishBuild(
                 new BuildId(machine.getView().getLastBuildId()), new SessionId(workerName), report));
         proposals.addAll(attribution.planRound(machine.getView().getTimeMs()));

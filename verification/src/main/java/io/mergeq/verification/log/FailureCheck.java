@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /** Checks that each failed change has evidence against it, and fewer matching passes than it needs. */
 final class FailureCheck implements PromiseCheck {
-    /** The failures that git reports at submission, or once the dependencies are final. */
+    /** The failures that git reports at submission, at the end of a hold, or once the dependencies are final. */
     private static final Set<String> GIT_REASONS =
             Set.of("merge_conflict", "empty_diff", "push_rejected", "invalid_target_graph", "invalid_job_file");
 
@@ -31,7 +31,7 @@ final class FailureCheck implements PromiseCheck {
         }
         if (GIT_REASONS.contains(reason)) {
             requireTrue(
-                    change.fundedBuildCount == 0
+                    change.fundedBuildCount == change.releasedBuildCount
                             || state.findPendingDependencies(change).isEmpty(),
                     "change %s fails with %s before its dependencies are final",
                     change,

@@ -104,6 +104,7 @@ final class LogState {
         LoggedChange held = getChange(id);
         LoggedChange released = new LoggedChange(id, targets, held.parent == null ? null : getChange(held.parent.id));
         released.fundedBuildCount = held.fundedBuildCount;
+        released.releasedBuildCount = held.fundedBuildCount;
         released.requiredPassCount = held.requiredPassCount;
         heldChangeIds.remove(id);
         addChange(released);

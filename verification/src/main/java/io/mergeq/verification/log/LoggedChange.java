@@ -25,6 +25,10 @@ final class LoggedChange {
     long rank;
 
     int fundedBuildCount;
+
+    /** The {@link #fundedBuildCount} at the latest release. */
+    int releasedBuildCount;
+
     int invalidatedBuildCount;
     int requiredPassCount = 1;
 

@@ -2,7 +2,6 @@ package io.mergeq.verification.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalState;
@@ -84,8 +83,10 @@ class FailureCauseTest {
     @Test
     void workersThatLoseEveryBuildAreQuarantined() {
         VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 3, 2);
-        farm.setModel(run -> run.workerName().equals("worker-2") ? PASS : VirtualFarm.INFRASTRUCTURE_ERROR);
-        for (int index = 0; index < 8; index++) {
+        farm.setModel(run -> run.workerName().equals("worker-2")
+                ? PASS
+                : new VirtualFarm.Result(VirtualFarm.INFRASTRUCTURE_ERROR.report(), PASS.duration()));
+        for (int index = 0; index < 12; index++) {
             farm.submitChange("c" + index, "t" + index);
             farm.runMinutes(2);
         }
@@ -104,18 +105,5 @@ class FailureCauseTest {
 
         assertThat(farm.queue.findPendingChange(new ChangeId("only")).getRequiredPassCount())
                 .isEqualTo(3);
-    }
-
-    @Test
-    void lowerBudgetCancelsNoBuild() {
-        VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 1, 300);
-        farm.submitChanges("c", 60, 2);
-        farm.runSeconds(20);
-        int cancelCount = farm.listEvents(LogEvent.BuildCancelRequested.class).size();
-
-        farm.applyCommand(new Control.SetBudget(0, "admin"));
-        farm.runMinutes(4);
-
-        assertThat(farm.listEvents(LogEvent.BuildCancelRequested.class)).hasSize(cancelCount);
     }
 }

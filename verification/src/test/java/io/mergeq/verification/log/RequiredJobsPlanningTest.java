@@ -9,6 +9,7 @@ import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
 import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.attribution.DirectPush;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
@@ -167,6 +168,19 @@ class RequiredJobsPlanningTest {
         List<LogEntry> withSmallerBudget = new ArrayList<>(log);
         withSmallerBudget.set(0, new LogEntry(0, new LogEvent.QueueInitialized(11)));
         assertThat(findViolation(withSmallerBudget).toString()).containsPattern("run b\\d+ exceeds the budget");
+    }
+
+    @Test
+    void jobWithoutAWorkerDelaysNoCheckOfOtherTargets() {
+        submitChanges("server", 1);
+        applyCommand(new MainlineCommand.UpdateMainline(
+                new MainlineUpdate("root", "rewritten", true, List.of("ios", "server0"), false, List.of(), List.of()),
+                queue.getNextSequence()));
+
+        assertThat(runUntilFinal("server0")).isEqualTo(FinalState.LANDED);
+        assertThat(queue.getAttribution().getDirectPushes())
+                .flatExtracting(DirectPush::targets)
+                .containsExactly("ios");
     }
 
     private static Violation findViolation(List<LogEntry> entries) {

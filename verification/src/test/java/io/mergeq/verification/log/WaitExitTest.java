@@ -8,6 +8,7 @@ import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
@@ -17,6 +18,7 @@ import io.mergeq.planner.Policy;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -240,6 +242,39 @@ class WaitExitTest {
         farm.runMinutes(5);
 
         assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("fix", "feature", "later");
+    }
+
+    @Test
+    void mainlineThatHangsIsBrokenAfterFourTimeouts() {
+        farm.pushDirectly();
+        farm.setModel(run -> VirtualFarm.limitDuration(PASS.report(), Duration.ofDays(1), Duration.ofMinutes(1)));
+        farm.pushDirectly(IntStream.range(0, 64).mapToObj(index -> "t" + index).toArray(String[]::new));
+        farm.runSeconds(4 * 60 + 10);
+
+        assertThat(farm.queue.getMainline().getBreakage()).isNotNull();
+    }
+
+    @Test
+    void rewriteConflictDelaysNoLaterVerdictAndEndsAfterADay() {
+        farm.pushDirectly();
+        farm.submitChange("unmergeable", "app");
+        MainlineUpdate rewrite = new MainlineUpdate(
+                farm.queue.getMainline().getCommit(),
+                "rewritten",
+                true,
+                List.of("app"),
+                false,
+                List.of(),
+                List.of(new ChangeId("unmergeable")));
+        farm.applyCommand(new MainlineCommand.UpdateMainline(rewrite, farm.queue.getNextSequence()));
+        farm.setModel(run -> run.tree().isEmpty() ? PASS : FAILURE);
+        farm.runMinutes(1);
+        farm.submitChange("defective", "app");
+        farm.runMinutes(5);
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("defective");
+
+        farm.runMinutes(24 * 60);
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("defective", "unmergeable");
     }
 
     private void breakMainline(boolean followsPush) {

@@ -1,0 +1,9 @@
+# A mainline that hung was broken only after many timeouts
+
+A second reader, a model, found this regression of the first fixes on real processes. It took eight for 64 targets.
+
+**Cause.** Checks only halved.
+
+**Fix.** After two timeouts in a row, a check has one target. That is four timeouts, against two in release 0.4. [Exits from waits](waits-and-evidence.md) has the design, the options that failed and the cost.
+
+**Test.** `WaitExitTest.mainlineThatHangsIsBrokenAfterFourTimeouts`.
