@@ -110,6 +110,16 @@ class RevertedContentTest {
     }
 
     @Test
+    void refusesBranchAfterPartialRevertOfRevert() throws IOException {
+        history.landNewBranch("parent", "main", Map.of("x/a", "a", "x/b", "b"));
+        String revert = history.pushCommit("main", "main", Map.of("x/a", "", "x/b", ""));
+        history.pushCommit("main", "main", Map.of("x/a", "a"), "This reverts commit " + revert + ".");
+
+        assertThatThrownBy(() -> history.branches.submitNewBranch("child", "parent", CHILD))
+                .hasMessageContainingAll(revert, "is not its exact revert");
+    }
+
+    @Test
     void refusesBranchAfterPartialRevertThatNamesItsLanding() throws IOException {
         history.landNewBranch("parent", "main", Map.of("x/a", "a", "x/b", "b"));
         String revert = history.pushCommit(

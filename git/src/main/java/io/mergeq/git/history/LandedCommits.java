@@ -169,7 +169,7 @@ public final class LandedCommits {
                 resultsByRevert.put(id, undone);
             }
             if (!undone) {
-                if (!revert.exact() && !removesContent) {
+                if (!revert.exact() && !(removesContent && reverts.restoresAllPaths(commit, revert.commit()))) {
                     throw new UnclearContentException("contains landed commits whose state is unknown: commit " + id
                             + " names commit " + commit.id() + " as reverted, but is not its exact revert");
                 }

@@ -53,6 +53,16 @@ final class RevertFinder {
         return reverts;
     }
 
+    /** Returns whether {@code revert} reverted a single commit, and {@code later} modifies each of its paths again. */
+    boolean restoresAllPaths(Commit revert, Commit later) throws GitException {
+        List<Set<String>> paths = ModifiedPaths.readPaths(
+                mirror.getGit(),
+                Lists.transform(
+                        List.of(revert, later),
+                        commit -> new Diff(commit.parents().get(0), commit.id())));
+        return Set.copyOf(revert.namedReverts()).size() <= 1 && paths.get(1).containsAll(paths.get(0));
+    }
+
     private List<Revert> searchDescendants(Commit reverted) throws GitException {
         CommitSet descendants = graph.selectCommits(List.of(reverted.id())).addDescendants();
         Map<Diff, Commit> candidates = new LinkedHashMap<>();
