@@ -64,7 +64,7 @@ with the relative change and its standard error. False rejections are means per 
 
 | Profile | Seeds | p50 | p99 | p95 time to fail | False rejections |
 | --- | --- | --- | --- | --- | --- |
-| `peak` | 56 | 36.9 to 37.7, +2.3% (0.2) | 51.2 to 56.1, +9.6% (1.1) | 47.6 to 50.3, +5.9% (0.6) | 0.59 to 0.54 (0.05) |
-| `mixed` | 54 | 33.1 to 33.1, -0.0% (0.9) | 54.0 to 55.1, +2.0% (1.9) | 51.8 to 51.7, -0.2% (2.5) | 0.81 to 0.69 (0.10) |
+| `peak` | 81 | 37.0 to 37.9, +2.3% (0.2) | 51.5 to 56.7, +10.2% (0.9) | 47.6 to 50.8, +6.7% (0.6) | 0.56 to 0.49 (0.04) |
+| `mixed` | 81 | 33.4 to 33.5, +0.2% (0.7) | 53.7 to 54.5, +1.6% (1.4) | 51.5 to 51.5, +0.1% (2.1) | 0.79 to 0.68 (0.09) |
 
 The changes were not measured one by one. The likely cause of the cost on `peak` is the stricter evidence: refuted failures no longer count, and a check must not pass before the failure ends.

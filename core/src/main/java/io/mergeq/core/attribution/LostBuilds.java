@@ -1,6 +1,5 @@
 package io.mergeq.core.attribution;
 
-import io.mergeq.core.Internal;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.ledger.Build;
@@ -43,7 +42,6 @@ public final class LostBuilds {
                                 .anyMatch(job -> areEnoughWorkers(findWorkers(job, losses.stream()), job, queue)));
     }
 
-    @Internal
     public static boolean isAttributable(Build build) {
         BuildCompletion completion = build.getRecord().completion();
         return completion != null
