@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,10 @@ public final class SubmoduleMirrors {
     /** The atomic group keeps the host, to which the credentials of the URL belong. */
     private static final Pattern LAST_PATH_SEGMENT = Pattern.compile("^((?>\\w+://[^/]*/|[^/]*:|/).*?)[^/]+/$");
 
+    /** After a failed listing of tags, builds skip it for this time, so that a silent server does not delay each of them. */
+    private static final Duration TAG_RETRY_DELAY = Duration.ofMinutes(1);
+
+    private final Map<String, Long> retryTimesNsByUrl = new ConcurrentHashMap<>();
     private final Path directory;
     private final String parentUrl;
     private final Map<String, Mirror> mirrorsByUrl = new HashMap<>();
@@ -71,6 +77,10 @@ public final class SubmoduleMirrors {
         Mirror mirror = openMirror(resolvedUrl);
         synchronized (mirror) {
             boolean isMirrored = mirror.containsCommits(List.of(commit));
+            Long retryAtNs = retryTimesNsByUrl.get(resolvedUrl);
+            if (isMirrored && retryAtNs != null && System.nanoTime() - retryAtNs < 0) {
+                return mirror;
+            }
             try {
                 mirror.getCloneRefs().fetchTags();
                 if (!isMirrored) {
@@ -82,6 +92,7 @@ public final class SubmoduleMirrors {
                 if (!isMirrored) {
                     throw classifyFetchError(url, commit, String.valueOf(e.getMessage()));
                 }
+                retryTimesNsByUrl.put(resolvedUrl, System.nanoTime() + TAG_RETRY_DELAY.toNanos());
                 LOGGER.warn(
                         "Using the earlier tags of the submodule {}: {}", Git.redactCredentials(url), e.getMessage());
             }

@@ -221,6 +221,10 @@ class CheckoutContentTest {
             assertThat(runBuild(fixture, change)).contains("mergeq: cancelled", "unavailable submodule");
             server.setRateLimited(false);
             assertThat(runBuild(fixture, change)).endsWith("mergeq: passed\n");
+
+            server.setRateLimited(true);
+            assertThat(runBuild(fixture, change)).endsWith("mergeq: passed\n");
+            assertThat(runBuild(fixture, change)).endsWith("mergeq: passed\n");
         }
     }
 
