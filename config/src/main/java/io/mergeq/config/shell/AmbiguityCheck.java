@@ -194,9 +194,7 @@ record AmbiguityCheck(String text, Functions functions, boolean endsJobs, ErrorF
         } else if (command.hasName("wait", "kill", "exit", "exec", "trap")
                 && Command.findNameIndex(command.words()) > 0) {
             throw createError(command.end(), "write '" + command.getName() + "' without 'command' or 'builtin'");
-        } else if (!functions.isEmpty()
-                && command.hasName("export", "declare", "typeset")
-                && arguments.stream().anyMatch(word -> word.matches("-\\w*f\\w*"))) {
+        } else if (!functions.isEmpty() && command.exportsFunction()) {
             throw createError(command.end(), EXPORTED_FUNCTION);
         } else if (command.hasName("wait") && arguments.stream().anyMatch(word -> word.matches("-(?![nf-]$).*"))) {
             throw createError(command.end(), "'wait' supports only the options -n and -f; write 'wait PID'");

@@ -86,6 +86,11 @@ record Command(
         return !getName().isEmpty() && words.get(findNameIndex(words)).isComputed();
     }
 
+    boolean exportsFunction() {
+        return hasName("export", "declare", "typeset")
+                && getArguments().stream().anyMatch(word -> word.matches("-\\w*f\\w*"));
+    }
+
     boolean isGrep() {
         return GREPS.contains(getName()) || startsWith("git", "grep");
     }

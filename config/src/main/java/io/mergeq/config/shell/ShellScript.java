@@ -64,7 +64,8 @@ public final class ShellScript {
         }
         Functions functions = new Functions(definitions);
         boolean endsJobs = commands.stream().anyMatch(candidate -> candidate.hasName("wait", "kill"));
-        if (refusesAmbiguity) {
+        // Another shell would lack the functions that an edited, exported function calls.
+        if (refusesAmbiguity || commands.stream().anyMatch(Command::exportsFunction)) {
             new AmbiguityCheck(
                             text,
                             functions,

@@ -259,7 +259,12 @@ class ShellScriptTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"sleep 100 & true, 0", "sleep 100 & false && true; true, 1", "echo $((true) | cat); false; true, 1"})
+    @CsvSource({
+        "f() { false || exit 3; true; }; export -f f; bash -c f, 3",
+        "sleep 100 & true, 0",
+        "sleep 100 & false && true; true, 1",
+        "echo $((true) | cat); false; true, 1"
+    })
     void runsRefusedJobOfAnEarlierRelease(String command, int expectedStatus) throws Exception {
         assertThat(new ProcessBuilder("bash", "--posix", "-c", ShellScript.createJobScript(command))
                         .start()
