@@ -89,44 +89,32 @@ public record PullRequest(
 
     /** Returns a copy whose head is {@code commit}, which shows {@code commitStatus}. */
     public PullRequest withStatus(String commit, CommitStatus commitStatus) {
+        return createCopy(open, commit, commitStatus);
+    }
+
+    /** Returns a copy that is no longer open. */
+    public PullRequest toClosed() {
+        return createCopy(/* isOpen= */ false, headCommit, status);
+    }
+
+    private PullRequest createCopy(boolean isOpen, String commit, @Nullable CommitStatus commitStatus) {
         return new PullRequest(
                 number,
                 version,
                 url,
                 title,
                 author,
-                open,
+                isOpen,
                 draft,
                 base,
                 headBranch,
                 commit,
-                labelEvent,
+                isOpen ? labelEvent : null,
                 urgentLabel,
                 requirements,
                 history,
                 commitMessage,
                 commitStatus);
-    }
-
-    /** Returns a copy that is no longer open. */
-    public PullRequest toClosed() {
-        return new PullRequest(
-                number,
-                version,
-                url,
-                title,
-                author,
-                /* open= */ false,
-                draft,
-                base,
-                headBranch,
-                headCommit,
-                null,
-                null,
-                Requirements.NOT_READ,
-                history,
-                commitMessage,
-                status);
     }
 
     public boolean hasPendingStatus() {

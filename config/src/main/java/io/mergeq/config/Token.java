@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 
 /** A bearer secret. {@link #toString} hides it, so that logging a configuration leaks nothing. */
 public record Token(String value) {
-    private static final Pattern SYNTAX = Pattern.compile("[!-~]{16,1024}");
+    private static final Pattern SYNTAX = Pattern.compile("[!-~]{16,4096}");
     private static final int RANDOM_BYTE_COUNT = 32;
 
     public static Token generate() {
@@ -21,7 +21,7 @@ public record Token(String value) {
 
     static Token parse(String text) {
         if (!SYNTAX.matcher(text).matches()) {
-            throw new IllegalArgumentException("must be 16 to 1024 printable ASCII characters without spaces");
+            throw new IllegalArgumentException("must be 16 to 4096 printable ASCII characters without spaces");
         }
         return new Token(text);
     }

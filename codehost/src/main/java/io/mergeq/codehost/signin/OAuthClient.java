@@ -46,6 +46,13 @@ public record OAuthClient(CodeHostConfig host, SignInConfig application, URI cal
         }
     }
 
+    /** Returns empty unless {@code host} has an OAuth application. */
+    public static Optional<OAuthClient> create(CodeHostConfig host) {
+        return host.signIn()
+                .map(application ->
+                        new OAuthClient(host, application, URI.create(host.publicUrl() + SignInConfig.CALLBACK_PATH)));
+    }
+
     public OAuthClient withCallbackUrl(URI url) {
         return new OAuthClient(host, application, url);
     }

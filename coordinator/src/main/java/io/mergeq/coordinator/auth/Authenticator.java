@@ -3,6 +3,7 @@ package io.mergeq.coordinator.auth;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.codehost.signin.OAuthClient;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Credentials;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** Checks bearer tokens, which are permanent or belong to a session, and issues sessions. It is thread-safe. */
 public final class Authenticator {
@@ -30,19 +32,30 @@ public final class Authenticator {
     private final SessionCipher cipher;
     private final List<SessionCipher> acceptedCiphers;
     private final InstantSource clock;
+    private final CodeHostSessions hostSessions;
     private final Semaphore waitPermits = new Semaphore(MAX_WAITING_SESSION_COUNT);
 
     public Authenticator(Credentials credentials, SessionRevocations revocations, InstantSource clock) {
-        this(credentials, revocations, clock, "");
+        this(credentials, revocations, clock, "", CodeHostSessions.NONE);
     }
 
     /** A backup lacks later sign-outs, so a restored cluster accepts no session of its predecessor. */
     public Authenticator(CoordinatorConfig config, SessionRevocations revocations, InstantSource clock) {
-        this(config.credentials(), revocations, clock, config.isRestored() ? config.clusterId() : "");
+        this(
+                config.credentials(),
+                revocations,
+                clock,
+                config.isRestored() ? config.clusterId() : "",
+                CodeHostSessions.create(config));
     }
 
     private Authenticator(
-            Credentials credentials, SessionRevocations revocations, InstantSource clock, String sessionScope) {
+            Credentials credentials,
+            SessionRevocations revocations,
+            InstantSource clock,
+            String sessionScope,
+            CodeHostSessions hostSessions) {
+        this.hostSessions = hostSessions;
         this.revocations = revocations;
         this.credentials = credentials;
         this.cipher = new SessionCipher(credentials.peerToken(), sessionScope);
@@ -86,8 +99,8 @@ public final class Authenticator {
     }
 
     /** Returns the token of a session for {@code identity}, which the caller has verified and the users file need not list. */
-    public String issueSession(Identity identity, Duration lifetime) {
-        return cipher.encryptSession(new Session(identity, null, clock.millis() + lifetime.toMillis()));
+    public String issueSession(Identity identity, OAuthClient.@Nullable Grant grant, Duration lifetime) {
+        return cipher.encryptSession(new Session(identity, null, grant, clock.millis() + lifetime.toMillis()));
     }
 
     /** Returns the token of a session for the user of {@code token}. A session yields itself, so it cannot be prolonged. */
@@ -96,7 +109,10 @@ public final class Authenticator {
         return isSessionToken(token)
                 ? token
                 : cipher.encryptSession(new Session(
-                        identity, new Token(token).computeHash().hex(), clock.millis() + SESSION_LIFETIME.toMillis()));
+                        identity,
+                        new Token(token).computeHash().hex(),
+                        null,
+                        clock.millis() + SESSION_LIFETIME.toMillis()));
     }
 
     /** Bounds the threads that wait, so that sessions cannot take those of the probes while the quorum is lost. */
@@ -118,6 +134,9 @@ public final class Authenticator {
         Session session = decryptSession(token);
         if (revocations.isRevoked(SessionCipher.getSessionId(token))) {
             throw new ApiException(ErrorCode.UNAUTHENTICATED, "the session was signed out; sign in again");
+        }
+        if (session.grant() != null) {
+            return hostSessions.identifyUser(session.grant());
         }
         return session.tokenHash() == null ? session.identity() : identifyUser(new TokenHash(session.tokenHash()));
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import io.mergeq.api.ApiJson;
+import io.mergeq.codehost.signin.OAuthClient;
 import io.mergeq.config.Token;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -36,8 +37,10 @@ final class SessionCipher {
      * The content of a token.
      *
      * @param tokenHash the hash of the permanent token that started the session, which ends when that token is revoked
+     * @param grant reads the user's rights on the code host; null for a permanent token, and in sessions of release 0.4
      */
-    record Session(Identity identity, @Nullable String tokenHash, long expiresAtMs) {}
+    record Session(
+            Identity identity, @Nullable String tokenHash, OAuthClient.@Nullable Grant grant, long expiresAtMs) {}
 
     /** Sessions of one {@code scope} are invalid in another. */
     SessionCipher(Token peerToken, String scope) {

@@ -54,8 +54,7 @@ final class CodeHostSignInRoutes {
         if (host == null || host.signIn().isEmpty()) {
             return List.of();
         }
-        OAuthClient client =
-                new OAuthClient(host, host.signIn().get(), URI.create(host.publicUrl() + SignInConfig.CALLBACK_PATH));
+        OAuthClient client = OAuthClient.create(host).orElseThrow();
         CodeHostSignInRoutes handlers =
                 new CodeHostSignInRoutes(client, authenticator, links, SignInUrls.create(config, host.publicUrl()));
         routes.get("/auth/login", handlers::startAttempt);
@@ -121,7 +120,7 @@ final class CodeHostSignInRoutes {
                 createClient(urls.parseIndex(attempt.group("callback"))).requestGrant(grant, attempt.group("verifier"));
         OAuthClient.Account account = client.identifyUser(tokens);
         String code = links.createCode(
-                authenticator.issueSession(new Identity(account.login(), account.role()), SESSION_LIFETIME));
+                authenticator.issueSession(new Identity(account.login(), account.role()), tokens, SESSION_LIFETIME));
         if (attempt.group("client").equals("cli")) {
             context.result("Paste this code into your own 'mergeq login'. It signs in as " + account.login()
                     + ", so give it to nobody.\n\n" + code + "\n");

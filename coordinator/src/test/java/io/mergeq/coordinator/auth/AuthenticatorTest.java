@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SignInCode;
+import io.mergeq.codehost.signin.OAuthClient;
 import io.mergeq.config.Credentials;
 import io.mergeq.config.PeerTokens;
 import io.mergeq.config.Role;
@@ -36,7 +37,7 @@ class AuthenticatorTest {
     @Test
     void acceptsASessionOnEveryCoordinatorOfItsClusterUntilItExpires() {
         Identity identity = new Identity("梧桐", Role.ADMINISTRATOR);
-        String session = authenticator.issueSession(identity, Duration.ofHours(1));
+        String session = authenticator.issueSession(identity, null, Duration.ofHours(1));
 
         assertThat(createAuthenticator(peerToken).authenticateToken(session)).isEqualTo(identity);
         assertUnauthenticated(() -> createAuthenticator(Token.generate()).authenticateToken(session));
@@ -67,7 +68,8 @@ class AuthenticatorTest {
     @Test
     void signOutEndsEveryEncodingOfOneSession() {
         for (String name : List.of("a", "ab", "abc")) {
-            String session = authenticator.issueSession(new Identity(name, Role.ADMINISTRATOR), Duration.ofHours(1));
+            String session =
+                    authenticator.issueSession(new Identity(name, Role.ADMINISTRATOR), null, Duration.ofHours(1));
             String padded =
                     session + "=".repeat(Math.floorMod(SessionCipher.TOKEN_PREFIX.length() - session.length(), 4));
             assertThat(authenticator.authenticateToken(padded).name()).isEqualTo(name);
@@ -109,6 +111,13 @@ class AuthenticatorTest {
         assertUnauthenticated(() -> links.redeemCode(code));
         now = now.plus(SignInCode.LIFETIME).plusMillis(1);
         assertUnauthenticated(() -> links.redeemCode(expiringCode));
+    }
+
+    @Test
+    void sessionFromTheCodeHostNeedsItsConfirmation() {
+        Authenticator disconnected = createAuthenticator(Token.generate());
+        String session = disconnected.issueSession(ALICE, new OAuthClient.Grant("access", ""), Duration.ofHours(1));
+        assertUnauthenticated(() -> disconnected.authenticateToken(session));
     }
 
     private Authenticator createAuthenticator(Token key) {
