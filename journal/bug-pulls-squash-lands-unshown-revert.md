@@ -8,6 +8,8 @@ A model found it as a tester, on Gitea 1.25.5.
 
 The test runs on the accepted change, so it needs no stored field, covers changes of earlier releases, and is repeated before landing with the current approvals. A refused head has one withdrawn attempt.
 
+A model's review of the first version found three gaps. A landing's commit is older than its push, so the time of its verdict now decides for the last landing before the approval. The first parent of a push after `git pull` never was a tip, so a merge base must contain the landings that the branch has. And a parent that was opened empty on Gitea has no record of its tip, so its history starts at its first push.
+
 **Limits.** The mainline's tips depend on the coordinator's clock agreeing with the host's. A commit that is pushed directly after the approval, with an earlier committer time, counts as shown. A child that edits its squashed parent's lines, and is approved against the default branch, must be rebased.
 
 **Tests.** `ApprovedDiffTest`, `ReconcilerTest.approvalOfADiffThatHidesEditsIsVoidAndCausesOneAttempt` and `stackedApprovalIsComparedWithEachLaterTipOfTheParent`.

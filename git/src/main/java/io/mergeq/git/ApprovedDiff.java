@@ -1,12 +1,15 @@
 package io.mergeq.git;
 
 import com.google.common.base.Splitter;
+import io.mergeq.core.queue.ChangeId;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Compares what a change lands with the diff that a code host showed for it. That diff starts at the merge base with the target
@@ -22,9 +25,19 @@ public record ApprovedDiff(Mirror mirror) {
         return compareBases(change, shownBases);
     }
 
-    /** Like {@link #listUnshownPaths(GitChange, List)}, for each tip that the fetched mainline has had since {@code time}. */
-    public List<String> listUnshownPaths(GitChange change, Instant time) throws GitException {
-        List<String> tips = listMainlineTips(change.commit(), time);
+    /**
+     * Like {@link #listUnshownPaths(GitChange, List)}, for each tip that the fetched mainline has had since {@code time}.
+     *
+     * @param landedInTime whether a change had landed at {@code time}. Its commit is created before the push, which can take long
+     */
+    public List<String> listUnshownPaths(GitChange change, Instant time, Predicate<ChangeId> landedInTime)
+            throws GitException {
+        Instant startTime = findLanding(
+                        "--first-parent", "--min-age=" + time.getEpochSecond(), MirrorFiles.MAINLINE_REF)
+                .filter(landing -> !landedInTime.test(landing.id()))
+                .map(Landing::commitTime)
+                .orElse(time);
+        List<String> tips = listMainlineTips(change.commit(), startTime);
         List<String> newestBases = listMergeBases(tips.get(0), change.commit());
         Set<String> shownBases = new HashSet<>(newestBases);
         if (tips.size() > 1) {
@@ -35,7 +48,35 @@ public record ApprovedDiff(Mirror mirror) {
                     change.commit(),
                     shownBases);
         }
+        if (shownBases.size() > 1 && !newestBases.isEmpty()) {
+            removeBasesBeforeLanding(shownBases, newestBases.get(0));
+        }
         return compareBases(change, shownBases);
+    }
+
+    private record Landing(String commit, Instant commitTime, ChangeId id) {}
+
+    /** Returns the first commit that {@code git log} lists with {@code arguments}, if it is a landing. */
+    private Optional<Landing> findLanding(String... arguments) throws GitException {
+        List<String> command = new ArrayList<>(List.of("log", "-1", "-z", "--format=%H%x00%ct%x00%B"));
+        command.addAll(List.of(arguments));
+        List<String> fields =
+                mirror.getGit().runUnchecked("", command).requireSuccess().splitFields();
+        return fields.isEmpty()
+                ? Optional.empty()
+                : Optional.ofNullable(SquashedMessage.findChangeId(fields.get(2)))
+                        .map(id ->
+                                new Landing(fields.get(0), Instant.ofEpochSecond(Long.parseLong(fields.get(1))), id));
+    }
+
+    /** After {@code git pull} and a push, a first parent never was a tip. Every tip had the landings that the branch has. */
+    private void removeBasesBeforeLanding(Set<String> shownBases, String newestBase) throws GitException {
+        Optional<Landing> landing = findLanding("--grep=^" + SquashedMessage.CHANGE_ID_PREFIX, newestBase);
+        for (String base : List.copyOf(shownBases)) {
+            if (landing.isPresent() && !mirror.isAncestor(landing.get().commit(), base)) {
+                shownBases.remove(base);
+            }
+        }
     }
 
     /** Returns the paths that {@code change} modifies. */

@@ -36,14 +36,14 @@ class ApprovedDiffTest {
         GitChange change = createChild(Map.of("users.py", "remove()\n", "typo", "fixed"));
         assertThat(diffs.listShownPaths(change.commit(), root)).containsExactly("typo");
         assertThat(diffs.listOwnPaths(change)).containsExactly("typo", "users.py");
-        assertThat(diffs.listUnshownPaths(change, FUTURE)).containsExactly("users.py");
+        assertThat(diffs.listUnshownPaths(change, FUTURE, id -> true)).containsExactly("users.py");
         assertThat(diffs.listUnshownPaths(change, List.of(root, guard))).containsExactly("users.py");
         assertThat(diffs.listUnshownPaths(change, List.of(guard))).isEmpty();
     }
 
     @Test
     void diffThatAlsoShowsAnInheritedCommitIsValid() throws IOException {
-        assertThat(diffs.listUnshownPaths(createChild(Map.of("typo", "fixed")), FUTURE))
+        assertThat(diffs.listUnshownPaths(createChild(Map.of("typo", "fixed")), FUTURE, id -> true))
                 .isEmpty();
     }
 
@@ -56,13 +56,40 @@ class ApprovedDiffTest {
     @Test
     void approvalBeforeTheMergeOfTheInheritedCommitDidNotShowItsRevert() throws IOException {
         GitChange change = createChild(Map.of("users.py", "remove()\n", "typo", "fixed"));
-        remote.checkOutRevision(remote.pushToMainline(Map.of("before", "text")));
-        remote.getCloneGit().runCommand("merge", "--no-ff", "--no-commit", guard);
-        remote.commitAndPush(TestRemote.MAINLINE, "Merge the guard");
+        mergeIntoMainline(remote.pushToMainline(Map.of("before", "text")), guard, "Merge the guard");
         remote.pushToMainline(Map.of("after", "text"));
         mirror.fetchMainline();
-        assertThat(diffs.listUnshownPaths(change, Instant.ofEpochSecond(1))).containsExactly("users.py");
-        assertThat(diffs.listUnshownPaths(change, FUTURE)).isEmpty();
+        assertThat(diffs.listUnshownPaths(change, Instant.ofEpochSecond(1), id -> true))
+                .containsExactly("users.py");
+        assertThat(diffs.listUnshownPaths(change, FUTURE, id -> true)).isEmpty();
+    }
+
+    @Test
+    void approvalDuringThePushOfTheInheritedCommitDidNotShowItsRevert() throws IOException {
+        GitChange change = createChild(Map.of("users.py", "remove()\n", "typo", "fixed"));
+        mergeIntoMainline(root, guard, "Merge\n\nMergeq-Change-Id: guard");
+        assertThat(diffs.listUnshownPaths(change, FUTURE, id -> false)).containsExactly("users.py");
+        assertThat(diffs.listUnshownPaths(change, FUTURE, id -> true)).isEmpty();
+    }
+
+    @Test
+    void firstParentOfAPushAfterGitPullWasNoTip() throws IOException {
+        String landing = mergeIntoMainline(root, guard, "Merge\n\nMergeq-Change-Id: guard");
+        GitChange change = remote.createBranch("edit", landing, Map.of("users.py", "require_owner()\nremove()\n"));
+        mergeIntoMainline(
+                remote.createBranch("local", root, Map.of("notes", "text")).commit(), landing, "Merge branch main");
+        mirror.fetchCommits(List.of(change.commit()));
+        assertThat(diffs.listUnshownPaths(
+                        new GitChange("edit", change.commit(), List.of(landing)), Instant.ofEpochSecond(1), id -> true))
+                .isEmpty();
+    }
+
+    private String mergeIntoMainline(String firstParent, String secondParent, String message) throws IOException {
+        remote.checkOutRevision(firstParent);
+        remote.getCloneGit().runCommand("merge", "--no-ff", "--no-commit", secondParent);
+        String commit = remote.commitAndPush(TestRemote.MAINLINE, message);
+        mirror.fetchMainline();
+        return commit;
     }
 
     private GitChange createChild(Map<String, String> files) throws IOException {

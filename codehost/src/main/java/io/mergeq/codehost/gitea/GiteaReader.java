@@ -210,7 +210,8 @@ final class GiteaReader {
                         && review.path("official").asBoolean()
                         && review.path("state").asText().equals("APPROVED"))
                 .map(review -> review.at("/user/login").asText())
-                .filter(timeline::hasRequestedReview)
+                .filter(user -> timeline.hasRequestedReview(user)
+                        && writers.getAssignees().contains(user))
                 .toList();
         return new PullRequest.Requirements(
                 reviews,

@@ -103,7 +103,14 @@ record GiteaTimeline(List<JsonNode> events) {
                 streamEvents("change_target_branch")
                         .filter(event -> !event.at("/user/login").asText().equals(botName))));
         long closingTime = open ? Long.MAX_VALUE : findLatestTime(streamEvents("close", "merge_pull"));
-        long creationTime = events.isEmpty() ? Long.MAX_VALUE : getTime(events.get(0));
+        long retargetTime = findLatestTime(streamEvents("change_target_branch"));
+        // A pull request that was opened without commits has no record of where its branch was until the first push.
+        long recordTime = retargetTime > 0
+                ? retargetTime
+                : streamEvents("pull_push")
+                        .mapToLong(GiteaTimeline::getTime)
+                        .min()
+                        .orElse(Long.MAX_VALUE);
         NavigableMap<Long, String> commitsByTime = new TreeMap<>();
         streamEvents("pull_push")
                 .forEach(event -> PUSHED_HEAD
@@ -112,7 +119,7 @@ record GiteaTimeline(List<JsonNode> events) {
                         .forEach(match -> commitsByTime.put(getTime(event), match.group(1))));
         return new PullRequest.HeadHistory(
                 rewriteTime,
-                Math.max(Math.max(rewriteTime, creationTime), findLatestTime(streamEvents("change_target_branch"))),
+                Math.max(rewriteTime, recordTime),
 
                 // Gitea records a push after it has moved the head.
                 headCommit.equals(commitsByTime.get(findLatestTime(streamEvents("pull_push")))) ? closingTime : 0,

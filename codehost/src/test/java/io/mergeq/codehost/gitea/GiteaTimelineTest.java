@@ -51,6 +51,13 @@ class GiteaTimelineTest {
         assertThat(new GiteaTimeline(events).hasReplacedBase(3, "bot")).isFalse();
     }
 
+    @Test
+    void historyOfAPullRequestThatWasOpenedEmptyStartsAtItsFirstPush() {
+        addEvent("label", "mei", "1");
+        addEvent("pull_push", "mei", PUSH);
+        assertThat(computeHistory("dropped").startTime()).isEqualTo(2);
+    }
+
     private PullRequest.HeadHistory computeHistory(String headCommit) {
         return new GiteaTimeline(events).computeHistory(true, headCommit, "bot");
     }

@@ -8,6 +8,7 @@ import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.reconciler.PullRequestRepository;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ApprovedDiff;
 import io.mergeq.git.BranchRemover;
@@ -37,6 +38,7 @@ public final class MirroredPullRequestRepository implements PullRequestRepositor
     private final Cache<List<Object>, String> textsByQuery =
             CacheBuilder.newBuilder().maximumSize(2).build();
     private volatile boolean inspectedSinceStart;
+    private volatile String fetchedMainline = "";
 
     public MirroredPullRequestRepository(QueueService service, Mirror mirror) {
         this.service = service;
@@ -55,7 +57,24 @@ public final class MirroredPullRequestRepository implements PullRequestRepositor
 
     @Override
     public List<String> listUnshownPaths(ChangeId id, Instant time) {
-        return loadPaths(List.of(id, time), () -> diffs.listUnshownPaths(fetchChange(id), time));
+        return loadPaths(List.of(id, time), () -> {
+            String commit = fetchRecordedMainline();
+            // A new leader's mirror may lag.
+            if (!commit.equals(fetchedMainline) && !mirror.isOnMainline(commit)) {
+                mirror.fetchMainline();
+            }
+            fetchedMainline = commit;
+            return diffs.listUnshownPaths(fetchChange(id), time, landed -> hasLandedBefore(landed, time));
+        });
+    }
+
+    /** An unknown change belongs to an earlier cluster. */
+    private boolean hasLandedBefore(ChangeId id, Instant time) {
+        if (service.readState(queue -> queue.findUndecidedChange(id) != null).join()) {
+            return false;
+        }
+        FinalChange change = service.getHistory().findChange(id);
+        return change == null || change.outcome().resolvedAtMs() < time.toEpochMilli();
     }
 
     @Override
