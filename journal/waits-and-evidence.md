@@ -59,7 +59,7 @@ timeouts, merge conflicts, prerequisites, a breakage, stacks, batches, holds and
 
 ## Cost
 
-Each row compares release 0.4 with these rules on paired seeds from 9,001. The goal was 100 seeds, and the machine had time for fewer. Times are geometric means in minutes,
+Each row compares release 0.4 with these rules on paired seeds from 9,001. The goal of 100 seeds was not reached. Times are geometric means in minutes,
 with the relative change and its standard error. False rejections are means per run, with the standard error of their difference.
 
 | Profile | Seeds | p50 | p99 | p95 time to fail | False rejections |
