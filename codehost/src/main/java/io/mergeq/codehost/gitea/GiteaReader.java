@@ -147,13 +147,16 @@ final class GiteaReader {
 
     private PullRequest.BaseBranch readBaseBranch(JsonNode base) {
         String name = base.path("ref").asText();
-        boolean isProtected = name.equals(getDefaultBranch())
-                || api.repository
-                        .findJson(GiteaApi.formatBranchPath(name))
-                        .map(GiteaApi::isProtected)
-                        // Status 404 contradicts a base that has a tip.
-                        .orElse(!base.path("sha").asText().isEmpty());
-        return new PullRequest.BaseBranch(name, base.path("sha").asText(), isProtected);
+        String commit = base.path("sha").asText();
+        if (name.equals(getDefaultBranch())) {
+            return new PullRequest.BaseBranch(name, commit, /* isProtected= */ true);
+        }
+        return api.repository
+                .findJson(GiteaApi.formatBranchPath(name))
+                .map(branch -> new PullRequest.BaseBranch(name, commit, GiteaApi.isProtected(branch)))
+                // If the base had a tip, it was deleted just now or status 404 is wrong. A base without a tip is read
+                // again.
+                .orElse(new PullRequest.BaseBranch(name, "", /* isProtected= */ !commit.isEmpty()));
     }
 
     private PullRequest.Requirements readRequirements(

@@ -68,7 +68,7 @@ final class ReadScheduler {
         Duration age = tracked.getVersionAge(number);
         PullRequest.BaseBranch base = pullRequest.base();
         // Shortly after a base branch is deleted, Gitea changes the base and sends no webhook.
-        if (!base.isProtected() && (base.commit().isEmpty() || age.compareTo(RETARGET_DELAY) < 0)) {
+        if (base.commit().isEmpty() || (!base.isProtected() && age.compareTo(RETARGET_DELAY) < 0)) {
             work.scheduleNumber(number, Comparators.max(RETARGET_DELAY, age));
         }
         if (pullRequest.requirements().needsNewVersion()) {
