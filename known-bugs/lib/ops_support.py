@@ -13,7 +13,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 
-from lib.git_fixture import MERGEQ
+from lib.git_fixture import MERGEQ, report_result  # noqa: F401
 
 CONTROL = "--control" in sys.argv
 os.environ.setdefault("MERGEQ_JAVA_OPTS", "-XX:TieredStopAtLevel=1")
