@@ -11,10 +11,9 @@ import java.util.regex.Pattern;
  * Refuses the constructs of {@code text} that do not say whether a failure is expected, or whose failure
  * {@link ScriptEditor} cannot report.
  *
- * @param endsJobs whether the script has a {@code wait} or a {@code kill}
  * @param errors names the line of the outermost script
  */
-record AmbiguityCheck(String text, Functions functions, boolean endsJobs, ErrorFactory errors) {
+record AmbiguityCheck(String text, Functions functions, AbandonedJobs abandonedJobs, ErrorFactory errors) {
     static final String SCRIPT_ON_INPUT =
             "a script on standard input is not checked for failures; pass it to 'bash -c', or run a script file";
 
@@ -64,7 +63,7 @@ record AmbiguityCheck(String text, Functions functions, boolean endsJobs, ErrorF
         Context innerContext = context == Context.TOP_LEVEL ? Context.REQUIRED : context;
         for (int statementIndex = 0; statementIndex < block.size(); statementIndex++) {
             Statement statement = block.get(statementIndex);
-            if (statement.isBackground() && !statement.ignoresFailure() && !endsJobs) {
+            if (abandonedJobs.contains(statement)) {
                 throw createError(
                         statement.end(),
                         "nothing waits for the status of this job; add 'wait' or remove the '&'. For a server, write"
@@ -226,7 +225,7 @@ record AmbiguityCheck(String text, Functions functions, boolean endsJobs, ErrorF
                             .get(Math.min(offset, script.text().length() - 1))
                             .offset(),
                     problem);
-            new AmbiguityCheck(script.text(), functions, endsJobs, innerErrors)
+            new AmbiguityCheck(script.text(), functions, abandonedJobs, innerErrors)
                     .checkBlock(script.statements(), innerContext);
         }
     }

@@ -29,6 +29,8 @@ record Command(
     private static final Set<String> FILTERS = Set.of(
             "yes", "seq", "echo", "printf", "cat", "tail", "head", "tr", "cut", "sed", "fold", "base64", "od",
             "hexdump", "xxd");
+    private static final Set<String> LOOKUPS = Set.of("ls", "find", "cat", "head", "tail", "stat", "readlink");
+    private static final Pattern DISCARDED_ERRORS = Pattern.compile("\\s2>(\\s*+/dev/null|&-)");
     private static final Pattern SYSTEM_DIRECTORY = Pattern.compile("^(/usr(/local)?)?/bin/");
 
     enum Kind {
@@ -89,6 +91,32 @@ record Command(
     boolean exportsFunction() {
         return hasName("export", "declare", "typeset")
                 && getArguments().stream().anyMatch(word -> word.matches("-\\w*f\\w*"));
+    }
+
+    boolean endsJob() {
+        return hasName("wait", "kill", "pkill", "killall")
+                || (hasName("xargs") && getArguments().contains("kill"));
+    }
+
+    /** Returns whether it only looks something up, and discards the message that this is absent. */
+    boolean isSilentLookup(String text) {
+        boolean isLookup = isGrep()
+                || LOOKUPS.contains(getName())
+                || Stream.of("describe", "rev-parse").anyMatch(argument -> startsWith("git", argument));
+        return (isLookup && DISCARDED_ERRORS.matcher(text).region(start, end).find())
+                || (hasName("grep", "egrep", "fgrep")
+                        && getArguments().stream()
+                                .anyMatch(word -> word.matches("-[a-zA-Z]*s[a-zA-Z]*|--no-messages")));
+    }
+
+    /** Returns the file or program whose existence is all that it tests. */
+    Optional<String> findExistenceOperand() {
+        List<String> arguments = getArguments();
+        boolean testsExistence = (hasName("test", "[")
+                        && arguments.size() == (hasName("[") ? 3 : 2)
+                        && arguments.get(0).matches("-[defx]"))
+                || (startsWith("command", "-v") && arguments.size() == 2);
+        return testsExistence ? Optional.of(arguments.get(1)) : Optional.empty();
     }
 
     boolean isGrep() {

@@ -63,8 +63,7 @@ final class Functions {
     }
 
     private static boolean endsJob(List<Statement> block, Set<String> names) {
-        return Statement.streamAllCommands(block)
-                .anyMatch(command -> command.hasName("wait", "kill") || callsAny(command, names));
+        return Statement.streamAllCommands(block).anyMatch(command -> command.endsJob() || callsAny(command, names));
     }
 
     /** Returns whether {@code command} may run shell code in the current process. */

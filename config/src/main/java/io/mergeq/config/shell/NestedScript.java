@@ -66,6 +66,12 @@ record NestedScript(
                     : createScript(Kind.TRAP, findTrapAction(arguments), Optional.empty(), parser);
         }
         for (int index = 0; index < words.size(); index++) {
+            if (name.equals("flock")
+                    && index == words.size() - 2
+                    && words.get(index).value().equals("-c")) {
+                return createScript(
+                        Kind.OTHER_SHELL, words.subList(index + 1, index + 2), Optional.of(words.get(0)), parser);
+            }
             if (isShell(words.get(index))) {
                 int operandIndex = findOperandIndex(words, index);
                 List<Word> options = words.subList(index + 1, operandIndex);

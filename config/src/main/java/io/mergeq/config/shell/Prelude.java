@@ -7,10 +7,15 @@ final class Prelude {
             mergeq_return() { return "$1"; };
             mergeq_suspend_errexit() { mergeq_flags=$-; set +e; };
             mergeq_resume_errexit() { case $mergeq_flags in *e*) set -e;; esac; };
-            mergeq_drain_input() { local status=$?; command cat <&0 >/dev/null 2>&1 & return "$status"; };
-            mergeq_buffer_input() { local file; file=$(mktemp); exec 3<"$file" 4>"$file"; command rm "$file"; cat >&4; cat <&3; };
-            mergeq_accept_status() { local status=$?; case $status in "$1"|"${2-}") ;; *) return "$status";; esac; };
-            mergeq_require_no_match() { while [ $# != 1 ]; do [ "$1" = 0 ] || return "$1"; shift; done; [ "$1" = 1 ]; };
+            mergeq_drain_input() { local status=$?; command -p cat <&0 >/dev/null 2>&1 & return "$status"; };
+            mergeq_buffer_input() {
+              local file;
+              file=$(TMPDIR=/tmp command -p mktemp) && command exec 3<"$file" 4>|"$file" && command -p rm "$file" && command -p cat >&4 ||
+                builtin kill -USR2 $$;
+              command -p cat <&3;
+            };
+            mergeq_accept_status() { local status=$?; case $status in "$1"|"${2-}"|"${3-}") ;; *) return "$status";; esac; };
+            mergeq_require_no_match() { while [ $# != 1 ]; do [ "$1" = 0 ] || return "$1"; shift; done; [ "$1" = 1 ] || [ "$1" = 2 ]; };
             mergeq_report_failure() {
               case $?:$mergeq_flags in 0:*|"${1-}":*) ;; 75:*e*) builtin kill -USR2 $$;; *e*) builtin kill -USR1 $$;; esac;
             };
@@ -86,7 +91,7 @@ final class Prelude {
               signal=${signal^^};
               for operand; do
                 mergeq_resolve_job "$operand"; operands+=("$mergeq_operand");
-                case ${signal#SIG} in TERM|KILL|INT|QUIT|15|9|2|3)
+                case ${signal#SIG} in TERM|KILL|INT|QUIT|HUP|15|9|2|3|1)
                   ! builtin kill -0 -- "$mergeq_operand" 2>/dev/null || mergeq_ignored[mergeq_pid]=${mergeq_ignored[mergeq_pid]:-killed};;
                 esac;
               done;

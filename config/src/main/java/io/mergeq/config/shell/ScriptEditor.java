@@ -18,8 +18,8 @@ final class ScriptEditor {
     private final String text;
     private final Functions functions;
 
-    /** Whether the script has a {@code wait} or a {@code kill}. Without one, its jobs are taken for servers. */
-    private final boolean endsJobs;
+    /** A job that an earlier release accepted may have these. They are taken for servers. */
+    private final AbandonedJobs abandonedJobs;
 
     private int insertedLength;
     private int substitutionDepth;
@@ -34,15 +34,21 @@ final class ScriptEditor {
         static final Context DEFAULT = new Context(false, true, false);
     }
 
-    private ScriptEditor(String text, Functions functions, boolean endsJobs) {
+    private ScriptEditor(String text, Functions functions, AbandonedJobs abandonedJobs) {
         this.text = text;
         this.functions = functions;
-        this.endsJobs = endsJobs;
+        this.abandonedJobs = abandonedJobs;
     }
 
-    static String editScript(String text, List<Statement> statements, Functions functions, boolean endsJobs) {
-        ScriptEditor editor = new ScriptEditor(text, functions, endsJobs);
+    static String editScript(
+            String text, List<Statement> statements, Functions functions, AbandonedJobs abandonedJobs) {
+        ScriptEditor editor = new ScriptEditor(text, functions, abandonedJobs);
         editor.editBlock(statements, Context.DEFAULT);
+        Statement last = statements.get(statements.size() - 1);
+        // If it is the only statement, a command that ran nothing would pass.
+        if (statements.size() > 1 && !last.isBackground() && last.runsOptionalFile()) {
+            editor.convertToIf(last);
+        }
         StringBuilder result = new StringBuilder(Prelude.TEXT);
         for (int offset = 0; offset < text.length(); offset++) {
             result.append(editor.getInsertion(offset)).append(text.charAt(offset));
@@ -72,14 +78,11 @@ final class ScriptEditor {
         for (Pipeline pipeline : pipelines.subList(requiredIndex, pipelines.size() - 1)) {
             wrapRange(pipeline.start(), pipeline.getEnd(), "", REPEAT_STATUS);
         }
-        int start = pipelines.get(0).start();
         int end = statement.getLastPipeline().getEnd();
         if (requiredIndex > unhandledIndex) {
             wrapRange(pipelines.get(requiredIndex).start(), end, "{ ", "; }");
             if (allowsFalse) {
-                // "p && a" becomes "if p; then : && a; fi".
-                wrapRange(start, pipelines.get(requiredIndex - 1).getEnd(), "if ", "; then :");
-                wrapRange(end, end, "", "; fi");
+                convertToIf(statement);
             }
         }
         if (statement.isBackground()) {
@@ -87,13 +90,25 @@ final class ScriptEditor {
         }
     }
 
+    /** Turns {@code p && a} into {@code if p; then : && a; fi}, where {@code p} are the leading conditions. */
+    private void convertToIf(Statement statement) {
+        List<Pipeline> pipelines = statement.pipelines();
+        int end = statement.getLastPipeline().getEnd();
+        wrapRange(
+                pipelines.get(0).start(),
+                pipelines.get(statement.findFirstRequiredIndex() - 1).getEnd(),
+                "if ",
+                "; then :");
+        wrapRange(end, end, "", "; fi");
+    }
+
     /** A job is one process, so that its process id gives its whole status. */
     private void editJob(Statement statement) {
         List<Pipeline> pipelines = statement.pipelines();
         Pipeline first = pipelines.get(0);
         boolean startsWithProgram = first.commands().size() == 1 && !functions.runsShellCode(first.getLastCommand());
-        String registration =
-                statement.ignoresFailure() || !endsJobs ? " mergeq_add_job ignored; " : " mergeq_add_job ''; ";
+        String mark = statement.ignoresFailure() ? "ignored" : abandonedJobs.contains(statement) ? "abandoned" : "''";
+        String registration = " mergeq_add_job " + mark + "; ";
         if (startsWithProgram && pipelines.size() == 2 && statement.ignoresFailure()) {
             // For "server || true &", $! must be the server and not a subshell, so that "kill $!" ends it.
             wrapRange(statement.end(), statement.end(), "", " fi; ");
@@ -109,8 +124,14 @@ final class ScriptEditor {
     private void editPipeline(Pipeline pipeline, Context context) {
         Command last = pipeline.getLastCommand();
         pipeline.commands().forEach(command -> editCommand(command, context));
-        if (context.allowsFalse && !pipeline.negated() && last.isPredicate()) {
-            acceptStatus(last, "1");
+        for (Command command : pipeline.commands()) {
+            boolean isLast = command.start() == last.start();
+            boolean allowsAbsence = pipeline.negated() ? !isLast && !context.isCondition : context.allowsFalse;
+            if (allowsAbsence && command.isSilentLookup(text)) {
+                acceptStatus(command, "1 2 128");
+            } else if (allowsAbsence && isLast && command.isPredicate()) {
+                acceptStatus(command, "1");
+            }
         }
         if (context.isCondition && pipeline.searchesCommandOutput()) {
             // With pipefail, "if lint | grep -q error" would be false whenever lint reports an error.
@@ -151,7 +172,7 @@ final class ScriptEditor {
         if (script.startsShell() && (script.kind() != NestedScript.Kind.BASH || script.isPortable())) {
             return;
         }
-        ScriptEditor editor = new ScriptEditor(script.text(), functions, endsJobs);
+        ScriptEditor editor = new ScriptEditor(script.text(), functions, abandonedJobs);
         editor.editBlock(script.statements(), script.kind() == NestedScript.Kind.EVAL ? context : Context.DEFAULT);
         script.shell().ifPresent(shell -> {
             editor.wrapRange(0, 0, "set -o posix; " + Prelude.TEXT, "");
@@ -218,7 +239,9 @@ final class ScriptEditor {
         boolean mayBeCutOff =
                 substitution.isProcessSubstitution() && commands.stream().allMatch(Command::isFilter);
         addStatusHandler(start, end, "mergeq_report_failure" + (mayBeCutOff ? " 141" : ""));
-        if (substitution.opener() == '<' && !mayBeCutOff) {
+        if (substitution.opener() == '<'
+                && !mayBeCutOff
+                && !substitution.statements().stream().allMatch(Statement::ignoresFailure)) {
             // The reader gets no output before the status is reported, so it cannot end the script earlier.
             wrapRange(end, end, "", " | mergeq_buffer_input");
         }

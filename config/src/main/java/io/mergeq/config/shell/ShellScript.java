@@ -63,17 +63,17 @@ public final class ShellScript {
             throw createSizeError();
         }
         Functions functions = new Functions(definitions);
-        boolean endsJobs = commands.stream().anyMatch(candidate -> candidate.hasName("wait", "kill"));
+        AbandonedJobs abandonedJobs = new AbandonedJobs(text, statements);
         // Another shell would lack the functions that an edited, exported function calls.
         if (refusesAmbiguity || commands.stream().anyMatch(Command::exportsFunction)) {
             new AmbiguityCheck(
                             text,
                             functions,
-                            endsJobs,
+                            abandonedJobs,
                             (offset, problem) -> ShellScanner.createError(text, offset, problem))
                     .checkScript(statements);
         }
-        String script = ScriptEditor.editScript(text, statements, functions, endsJobs);
+        String script = ScriptEditor.editScript(text, statements, functions, abandonedJobs);
         checkScriptSize(script.getBytes(UTF_8).length);
         return script;
     }

@@ -73,6 +73,30 @@ record Statement(List<Pipeline> pipelines, List<String> operators, int end) {
         return index;
     }
 
+    /**
+     * Returns whether it has the form {@code [ -f x ] && sh x}. That condition is no assertion, because running
+     * {@code x} would fail without it anyway.
+     */
+    boolean runsOptionalFile() {
+        if (findFirstRequiredIndex() != 1
+                || findFirstUnhandledIndex() != 0
+                || pipelines.get(0).negated()) {
+            return false;
+        }
+        Command guarded = pipelines.get(1).commands().get(0);
+        List<Word> words = guarded.words();
+        int programWordCount = guarded.hasName("sh", "bash", ".", "source", "python3", "python", "node") ? 2 : 1;
+        return pipelines.get(0).getLastCommand().findExistenceOperand().stream()
+                .map(Statement::removeCurrentDirectory)
+                .anyMatch(operand -> words.stream()
+                        .limit(programWordCount)
+                        .anyMatch(word -> removeCurrentDirectory(word.value()).equals(operand)));
+    }
+
+    private static String removeCurrentDirectory(String path) {
+        return path.replaceFirst("^\\./", "");
+    }
+
     /** Returns whether it ends in {@code || true}. */
     boolean ignoresFailure() {
         return pipelines.size() > 1

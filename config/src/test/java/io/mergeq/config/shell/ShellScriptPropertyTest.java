@@ -71,11 +71,13 @@ class ShellScriptPropertyTest {
             { @; } | cat & jobs; wait
             { @; } & a#=$!; true & wait $a# $!
             { @; } & true & wait $!
+            { @; } & echo $!; true & wait $!
+            @; [ -f step ] && %
             { @; } & wait -f $!
             echo a | while read -r line; do { @; } & done; wait
             (trap 'exit 0' EXIT; @)
             (trap ^ EXIT; true)
-            (trap : EXIT; { @; } & true & wait $!)
+            (trap : EXIT; { @; } & echo $!; true & wait $!)
             eval ^
             eval ^ || exit 1
             bash -c ^

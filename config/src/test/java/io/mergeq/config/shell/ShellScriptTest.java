@@ -81,13 +81,15 @@ class ShellScriptTest {
                 "false & true & sleep 0.2; wait -n; wait -n",
                 "false & sleep 0.5; kill $! || true",
                 "sleep 60 & server=$!; trap 'kill $server' EXIT; false",
-                "false & true & wait $!; exec true",
-                "false & true & wait $!; exit 0",
+                "false & job=$!; true & wait $!; echo $job; exec true",
+                "false & job=$!; true & wait $!; echo $job; exit 0",
                 "for name in $(false | grep -v slow); do true; done",
                 "exec echo $(false)",
                 "echo \"$(false <<END\na\nEND\n)\"",
                 "echo `false | sed 's/\\.py$/.sh/'`",
-                "echo $(cat /nonexistent 2>/dev/null)",
+                "echo $(false 2>/dev/null)",
+                "echo $(cat /nonexistent)",
+                "echo $(false | cat 2>/dev/null)",
                 "echo $(</nonexistent)",
                 "echo $(exec false)",
                 "echo $(false) || exit 1",
@@ -100,7 +102,11 @@ class ShellScriptTest {
                 "trap 'false && true' EXIT; true",
                 "finish() { true; exit $?; }; trap finish EXIT; false",
                 "while read -r line; do true; done </nonexistent; true",
-                "! grep -q a /nonexistent; true",
+                "! grep -qs root /nonexistent /etc/passwd; true",
+                "! PATH=/nonexistent grep -q a /dev/null; true",
+                "true; test -f /nonexistent && echo /nonexistent",
+                "true; [ ! -e / ] && sh /dev/null",
+                "true; [ -x /bin/false ] && /bin/false && true",
                 "! cat /nonexistent | grep -q a; true"
             })
     void failsIfAnyLineFails(String command) throws Exception {
@@ -111,6 +117,18 @@ class ShellScriptTest {
     @ValueSource(
             strings = {
                 "false || true\ntrue",
+                "! grep -qs a /nonexistent",
+                "! grep -q a /nonexistent; ! cat /nonexistent 2>/dev/null | grep -q a",
+                "test -z \"$(ls /nonexistent 2>/dev/null)$(grep -s a /nonexistent)\"",
+                "if [ \"$(cat /nonexistent 2>/dev/null | tr a b)\" = b ]; then false; fi",
+                "true; [ -f absent.sh ] && sh ./absent.sh",
+                "true; command -v absent-program >/dev/null && absent-program && false",
+                "sleep 60 & kill -HUP $!",
+                "sleep 60 & echo $! | xargs kill",
+                "if true; then true & else false & fi; wait $!",
+                "trap 'kill $!' EXIT; sleep 60 & true",
+                "set -C; PATH=/nonexistent; read -r line < <(pwd)",
+                "grep -q a <(sh -c 'echo a; exec sleep 60' || true)",
                 "yes | head -n 1",
                 "echo a | grep b | cat",
                 "set +o pipefail; false | true",
@@ -229,6 +247,11 @@ class ShellScriptTest {
             bash -c "$script" @ a script in a variable
             eval $script @ a script in a variable
             make test & sleep 1 @ nothing waits
+            server & make test & wait $! @ nothing waits
+            server & pid=$!; make test & wait $! @ nothing waits
+            server & make test & wait -n @ nothing waits
+            first & second & make test; kill %1 @ nothing waits
+            flock file -c 'make a; make b' @ this shell would ignore
             make > >(sh check.sh) @ use a pipe
             docker run image sh -c 'make a; make b' @ this shell would ignore
             bash <<<'make a; make b' @ standard input
@@ -262,6 +285,9 @@ class ShellScriptTest {
     @CsvSource({
         "f() { false || exit 3; true; }; export -f f; bash -c f, 3",
         "sleep 100 & true, 0",
+        "sleep 100 & true & wait $!, 0",
+        "sleep 100 & false & wait %2, 1",
+        "[ -f /nonexistent ] && sh /nonexistent, 1",
         "sleep 100 & false && true; true, 1",
         "echo $((true) | cat); false; true, 1"
     })
