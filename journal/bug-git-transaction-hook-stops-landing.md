@@ -18,13 +18,18 @@ An intent whose commits cannot be reproduced, or whose push times out, is abando
 | Add `aborted by hook` to the known words | Not built. A probe never reaches that hook, because its conflicting refs fail first, so a freeze would fail valid changes |
 | A probe that is declined in other words counts as evidence, as before | Removed. A freeze that quotes the subject failed valid changes |
 | One later landing is enough at once | Not built. Under a rate limit, the other change takes the only token. The landing must directly follow a refusal, and the refusals must go on for 15 s |
-| Move the change behind its dependents | Not built. In a freeze it would reorder conflicting changes and rebuild them without end |
+| Move every refused change behind its dependents | Not built. In a freeze it would reorder conflicting changes and rebuild them without end |
+| Requeue it only if no probe reaches the step that refuses it, with a backoff | Built, as `RequeueChange` under rules version 4. Without it, one declined change stopped a queue in which all changes share a target |
+| A real empty commit as the probe | Not built. It would put an untested commit on the mainline |
+| A push with the same old and new value as the probe | Not built. Git's client omits it, and a freeze that examines the new commits would accept it |
 
 ## What remains
-If a `reference-transaction` hook declines a change and every other pending change depends on it, nothing distinguishes that from a freeze. They wait, and
-`status` names the change. A new leader starts the search again.
+While no other change is pending, nothing distinguishes a `reference-transaction` hook that declines the change from one that declines everything. It blocks nothing, waits for the
+next submission, and `status` names it. A new leader starts the search again.
 
 ## Cost
+A freeze by a `reference-transaction` hook requeues the first change after 15 s, and further ones after 1, 4, 16 and 64 more minutes. Each requeue repeats the dependents' builds, and
+lets the later of two conflicting changes win. Other freezes keep the order.
 While a change is isolated, each landing is preceded by one retry and its probes. Independent changes may land in another order after a freeze.
 A change that a hook declines along with both generated probes now waits for another pending change, even if the hook's messages differ.
 

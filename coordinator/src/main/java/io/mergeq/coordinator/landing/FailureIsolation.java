@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.landing;
 
+import com.google.common.collect.Comparators;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
 import java.time.Duration;
@@ -8,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -15,16 +17,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Narrows a failed attempt to land to one change, and keeps that change from delaying independent ones. An isolated change is
  * retried alone, alternately with the others. It is the cause only if the same step succeeds for other content, either in a
- * probe or in a landing that directly follows a retry. A new leader starts again.
+ * probe or in a landing that directly follows a retry. If no probe reaches that step, the change is requeued behind its
+ * dependents, so that one of them can be that landing. A new leader starts again.
  */
 public final class FailureIsolation {
     private static final String PROBLEM_PREFIX = "change ";
+    private static final String PROBLEM_INFIX = " cannot land, and is retried until it lands, fails or is cancelled: ";
 
     /** One failure may be a transient fault. */
     static final int REQUIRED_FAILURE_COUNT = 3;
 
     /** How long the failures must continue after the first evidence, unless that is a hook's answer to the commits. */
     private static final Duration CONFIRMATION_INTERVAL = Duration.ofSeconds(15);
+
+    /** Bounds how long a requeued change blocks its dependents again before it fails. */
+    private static final Duration MAX_CONFIRMATION_INTERVAL = Duration.ofMinutes(5);
+
+    /** Each requeue without a landing multiplies the delay of the next, because in a freeze it only wastes builds. */
+    private static final int REQUEUE_BACKOFF_FACTOR = 4;
 
     /** A rate limit may decline one push and accept the next. */
     private static final int LANDINGS_AGAINST_OUTAGE = 3;
@@ -46,12 +56,18 @@ public final class FailureIsolation {
         private int laterLandingCount;
         private int failureCount;
         private Instant firstEvidenceAt = Instant.MAX;
+        private Duration confirmationInterval = CONFIRMATION_INTERVAL;
+        /** The start of the current series of failures that no probe could explain. */
+        private @Nullable Instant inconclusiveSince;
+        /** The start of the series for which the change was requeued, until the next landing. */
+        private @Nullable Instant requeuedFor;
     }
 
     private final PushBisection bisection = new PushBisection();
     private final Map<ChangeId, Attempts> isolatedChanges = new LinkedHashMap<>();
     private long attemptCount;
     private boolean followsRetry;
+    private Duration requeueDelay = CONFIRMATION_INTERVAL;
 
     /** Returns the changes of the next attempt. It is empty only if {@code landableChanges} is. */
     List<Submission> selectChanges(List<Submission> landableChanges) {
@@ -69,13 +85,44 @@ public final class FailureIsolation {
         return followsRetry;
     }
 
-    void recordLanding(List<ChangeId> changes) {
+    /**
+     * Returns whether to requeue {@code change}, whose failure has just been recorded. {@code isInconclusive} tells whether no probe
+     * reached the step that failed, and {@code blocksOthers} whether a change could land without it and waits for it.
+     */
+    boolean tryRequeue(ChangeId change, boolean isInconclusive, boolean blocksOthers, Instant now) {
+        Attempts attempts = Objects.requireNonNull(isolatedChanges.get(change));
+        if (!isInconclusive || attempts.failureCount > 0) {
+            attempts.inconclusiveSince = null;
+            return false;
+        }
+        Instant since = Objects.requireNonNullElse(attempts.inconclusiveSince, now);
+        boolean isDue = blocksOthers && Duration.between(since, now).compareTo(requeueDelay) >= 0;
+        attempts.inconclusiveSince = isDue ? null : since;
+        if (isDue) {
+            attempts.requeuedFor = since;
+            requeueDelay = requeueDelay.multipliedBy(REQUEUE_BACKOFF_FACTOR);
+            followsRetry = false;
+        }
+        return isDue;
+    }
+
+    void recordLanding(List<ChangeId> changes, Instant now) {
         bisection.recordResolution(changes);
+        requeueDelay = CONFIRMATION_INTERVAL;
         if (changes.stream().anyMatch(isolatedChanges::containsKey)) {
             // Its failures had another cause, which the other isolated changes may share.
             isolatedChanges.clear();
-        } else if (followsRetry) {
-            isolatedChanges.values().forEach(attempts -> attempts.laterLandingCount++);
+        }
+        for (Attempts attempts : isolatedChanges.values()) {
+            if (followsRetry || attempts.requeuedFor != null) {
+                attempts.laterLandingCount++;
+            }
+            if (attempts.requeuedFor != null) {
+                // A rate limit that caused this wait would end another one within the same time.
+                attempts.confirmationInterval =
+                        Comparators.min(Duration.between(attempts.requeuedFor, now), MAX_CONFIRMATION_INTERVAL);
+                attempts.requeuedFor = null;
+            }
         }
         followsRetry = false;
     }
@@ -106,7 +153,8 @@ public final class FailureIsolation {
         }
         return attempts.failureCount >= REQUIRED_FAILURE_COUNT
                 && (evidence == Evidence.DECLINED
-                        || Duration.between(attempts.firstEvidenceAt, now).compareTo(CONFIRMATION_INTERVAL) >= 0);
+                        || Duration.between(attempts.firstEvidenceAt, now).compareTo(attempts.confirmationInterval)
+                                >= 0);
     }
 
     /** Returns a number that increases with each failure of a single change. */
@@ -119,9 +167,16 @@ public final class FailureIsolation {
         bisection.retainSuspects(isUndecided);
     }
 
-    /** Returns whether {@code remoteError} concerns only an isolated change, so that independent changes still land. */
-    public static boolean isProblemOfOneChange(String remoteError) {
-        return remoteError.startsWith(PROBLEM_PREFIX);
+    /** Returns the isolated change that {@code remoteError} concerns. Without one, the error stops all landing. */
+    public static Optional<ChangeId> findIsolatedChange(String remoteError) {
+        int endIndex = remoteError.indexOf(PROBLEM_INFIX);
+        return remoteError.startsWith(PROBLEM_PREFIX) && endIndex > PROBLEM_PREFIX.length()
+                ? Optional.of(new ChangeId(remoteError.substring(PROBLEM_PREFIX.length(), endIndex)))
+                : Optional.empty();
+    }
+
+    public static String formatProblem(ChangeId change, String message) {
+        return PROBLEM_PREFIX + change + PROBLEM_INFIX + message;
     }
 
     /** Names the change that has been isolated longest, and its latest error. */
@@ -129,9 +184,7 @@ public final class FailureIsolation {
     String describeProblem() {
         return isolatedChanges.entrySet().stream()
                 .findFirst()
-                .map(entry ->
-                        PROBLEM_PREFIX + entry.getKey() + " cannot land, and is retried until it lands, fails or is"
-                                + " cancelled: " + entry.getValue().message)
+                .map(entry -> formatProblem(entry.getKey(), entry.getValue().message))
                 .orElse(null);
     }
 

@@ -3,6 +3,7 @@ package io.mergeq.coordinator.landing;
 import com.google.common.collect.Range;
 import io.mergeq.config.ConfigException;
 import io.mergeq.coordinator.landing.FailureIsolation.Evidence;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineBreakage;
@@ -35,7 +36,7 @@ public final class Lander {
     /** What the caller does before the next step. */
     public enum StepResult {
         CONTINUE,
-        /** Changes became final, so the caller continues and resets its backoff. */
+        /** Changes became final or were requeued, so the caller continues and resets its backoff. */
         RESOLVED,
         WAIT_FOR_EVENT,
         BACK_OFF
@@ -243,7 +244,7 @@ public final class Lander {
         }
         List<ChangeId> changes = intent.getChanges();
         if (outcome.kind() == IntentOutcome.Kind.LANDED) {
-            isolation.recordLanding(changes);
+            isolation.recordLanding(changes, clock.instant());
             reportRemoteError(state, isolation.describeProblem());
             recorder.recordLanding(state, intent);
             return StepResult.RESOLVED;
@@ -253,8 +254,19 @@ public final class Lander {
             reportRemoteError(state, isolation.describeProblem());
             return StepResult.CONTINUE;
         }
-        return handleFailure(
+        StepResult result = handleFailure(
                 state, intent.baseCommit(), changes, outcome.message(), diagnosis.diagnosePush(intent, outcome));
+        if (result != StepResult.RESOLVED && changes.size() == 1 && state.rulesVersion() >= RulesVersion.V4) {
+            ChangeId change = changes.get(0);
+            // A change that can land at once gives evidence without a requeue.
+            boolean blocksOthers = result == StepResult.BACK_OFF && diagnosis.hasUnstackedDependent(change);
+            if (isolation.tryRequeue(
+                    change, outcome.kind() == IntentOutcome.Kind.INCONCLUSIVE, blocksOthers, clock.instant())) {
+                queue.executeCommand(new MainlineCommand.RequeueChange(change, intent.baseCommit()));
+                return StepResult.RESOLVED;
+            }
+        }
+        return result;
     }
 
     private void requestDueRecheck(@Nullable MainlineBreakage breakage) {

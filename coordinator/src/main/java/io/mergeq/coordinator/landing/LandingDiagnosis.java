@@ -46,6 +46,15 @@ record LandingDiagnosis(LandingQueue queue, LandingRepository repository, Failur
         return outcome.suggestsOutage() ? Evidence.OUTAGE : Evidence.NONE;
     }
 
+    /** Returns whether a change waits for {@code id} although it has no pending stack parent. */
+    boolean hasUnstackedDependent(ChangeId id) {
+        return queue.readState((view, submissions) -> {
+            PendingChange change = view.findPendingChange(id);
+            return change != null
+                    && change.getDependents().stream().anyMatch(dependent -> dependent.getPendingParent() == null);
+        });
+    }
+
     /** Rethrows {@code error} if it comes from the queue or from an interrupt, because it then shows nothing about a change. */
     static String describeError(Throwable error) {
         if (error instanceof CompletionException queueError) {

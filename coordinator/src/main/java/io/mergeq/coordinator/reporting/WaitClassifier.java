@@ -76,9 +76,9 @@ final class WaitClassifier {
                     WaitReason.HELD,
                     "Held because " + StatusMapper.convertEnum(hold, Hold.class).getDescription()
                             + ". On release it re-enters at the end of the queue and needs new builds.");
-        } else if (remoteError != null && !FailureIsolation.isProblemOfOneChange(remoteError)) {
+        } else if (remoteError != null && FailureIsolation.findIsolatedChange(remoteError).isEmpty()) {
             return new WaitStatus(WaitReason.REMOTE_ERROR, "Nothing lands while the git remote fails: " + remoteError);
-        } else if (remoteError != null && VerdictRules.findEligiblePass(change) != null) {
+        } else if (remoteError != null && isBlockedByIsolatedChange(queue, change, remoteError)) {
             return new WaitStatus(WaitReason.REMOTE_ERROR, "A build passed, but " + remoteError);
         } else if (queue.getMainline().isLanding(change.getId())) {
             return new WaitStatus(WaitReason.LANDING, "It is being pushed to the mainline.");
@@ -92,6 +92,15 @@ final class WaitClassifier {
                             + hostProblem.get().message());
         }
         return classifyBuilds(queue, submissions, change);
+    }
+
+    private static boolean isBlockedByIsolatedChange(QueueView queue, PendingChange change, String remoteError) {
+        return VerdictRules.findEligiblePass(change) != null
+                && !queue.isLandingPausedFor(change)
+                && FailureIsolation.findIsolatedChange(remoteError)
+                        .map(queue::findPendingChange)
+                        .filter(isolated -> isolated.getId().equals(change.getId()) || change.dependsOn(isolated))
+                        .isPresent();
     }
 
     private WaitStatus classifyBuilds(QueueView queue, SubmissionView submissions, PendingChange change) {

@@ -2,6 +2,7 @@ package io.mergeq.coordinator.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.coordinator.landing.FailureIsolation;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.ChangeExplanation.WaitReason;
@@ -98,11 +99,21 @@ class ExplanationRoutesTest {
     }
 
     @Test
-    void namesAnErrorOfOneChangeOnlyToChangesThatHavePassed() {
+    void namesAnErrorOfOneChangeOnlyToPassedChangesThatWaitForIt() {
         openSession();
-        submitChange("a", "x");
-        server.service.applyCommand(new MainlineCommand.SetRemoteError("change other cannot land"));
-        assertThat(explainChange("a").waitReason()).isEqualTo(WaitReason.PLANNING);
+        submitChange("refused", "x");
+        submitChange("unbuilt", "x");
+        submitChange("dependent", "x");
+        submitChange("earlier", "y");
+        submitChange("independent", "y");
+        runBuild("dependent", BuildResult.PASSED);
+        runBuild("independent", BuildResult.PASSED);
+        server.service.applyCommand(
+                new MainlineCommand.SetRemoteError(FailureIsolation.formatProblem(new ChangeId("refused"), "declined")));
+
+        assertThat(explainChange("unbuilt").waitReason()).isEqualTo(WaitReason.PLANNING);
+        assertThat(explainChange("dependent").waitReason()).isEqualTo(WaitReason.REMOTE_ERROR);
+        assertThat(explainChange("independent").waitReason()).isEqualTo(WaitReason.DEPENDENCIES);
     }
 
     @Test

@@ -1,9 +1,10 @@
 package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.mergeq.core.command.Control;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.GitException;
@@ -93,19 +94,76 @@ class FailureIsolationTest {
         assertThat(queue.getMainline().getRemoteError()).isNull();
     }
 
-    /** An open bug: see journal/bug-git-transaction-hook-stops-landing.md. */
-    @Test
-    void failsAChangeThatATransactionHookDeclinesAlthoughAllOthersDependOnIt() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsAChangeThatATransactionHookDeclinesAlthoughAllOthersDependOnIt(boolean isUrgent) throws IOException {
         queue.remote.installHook(
                 "reference-transaction", TRANSACTION_HOOK.formatted("git cat-file -e $new:y/bad 2>/dev/null"));
         queue.submitChange("bad", "y/bad", "1");
         queue.submitChange("dependent", "y/other", "1");
+        queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("bad"), isUrgent, "ada"));
         queue.runBuilds("bad", "dependent");
-        runSteps(20);
+        runUntilRequeued("bad");
+        queue.runBuilds("dependent", "bad");
+        queue.runLander();
 
-        assertThatThrownBy(() -> assertThat(queue.getChange("bad")).isNull())
-                .as("expected to fail")
-                .isInstanceOf(AssertionError.class);
+        queue.assertLanded("dependent");
+        queue.assertFailed("bad", FailureReason.PUSH_REJECTED, "aborted by hook");
+    }
+
+    @Test
+    void landsADependentOfTwoChangesThatATransactionHookDeclines() throws IOException {
+        queue.remote.installHook(
+                "reference-transaction", TRANSACTION_HOOK.formatted("git ls-tree -r --name-only $new | grep -q bad"));
+        queue.submitChange("bad-1", "y/bad-1", "1");
+        queue.submitChange("bad-2", "y/bad-2", "1");
+        queue.submitChange("dependent", "y/other", "1");
+        queue.runBuilds("bad-1");
+        runUntilRequeued("bad-1");
+        queue.runBuilds("bad-2");
+        runUntilRequeued("bad-2");
+        queue.runBuilds("dependent", "bad-1");
+        queue.runLander();
+        queue.runBuilds("bad-2");
+        queue.runLander();
+
+        queue.assertLanded("dependent");
+        queue.assertFailed("bad-1", FailureReason.PUSH_REJECTED, "aborted by hook");
+        queue.assertFailed("bad-2", FailureReason.PUSH_REJECTED, "aborted by hook");
+    }
+
+    @Test
+    void failsNothingInAFreezeByATransactionHookAfterARequeue() throws IOException {
+        queue.remote.installHook("reference-transaction", TRANSACTION_HOOK.formatted("true"));
+        queue.submitChange("first", "y/first", "1");
+        queue.submitChange("second", "y/second", "1");
+        queue.runBuilds("first");
+        runUntilRequeued("first");
+        queue.runBuilds("second");
+        runUntilRequeued("second");
+        queue.runBuilds("first", "second");
+        runSteps(20);
+        queue.remote.installHook("reference-transaction", "");
+        queue.runLander();
+
+        queue.assertLanded("first", "second");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheOrderIfAProbeIsRefusedToo(boolean isLocked) throws IOException {
+        queue.submitChange("first", "y/first", "1");
+        queue.submitChange("second", "y/second", "1");
+        queue.runBuilds("first", "second");
+        if (isLocked) {
+            Files.createFile(Path.of(queue.remote.getUrl(), "refs/heads/main.lock"));
+        } else {
+            queue.remote.installHook("update", "[ $1 != refs/heads/main ]");
+        }
+        runSteps(30);
+
+        assertThat(queue.getChange("first").hasDependencies()).isFalse();
+        assertThat(queue.getChange("first").getConclusiveBuilds()).isNotEmpty();
     }
 
     @Test
@@ -164,6 +222,14 @@ class FailureIsolationTest {
         queue.submitChange("bad", "y/bad", "1");
         queue.submitChange("after", "z/after", "1");
         queue.runBuilds("before", "bad", "after");
+    }
+
+    private void runUntilRequeued(String id) {
+        assertThat(Stream.generate(queue::runStep)
+                        .limit(200)
+                        .anyMatch(result -> queue.getChange(id).hasDependencies()))
+                .as("change %s is requeued", id)
+                .isTrue();
     }
 
     private void runSteps(int stepCount) {

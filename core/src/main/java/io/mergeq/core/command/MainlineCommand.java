@@ -85,6 +85,19 @@ public sealed interface MainlineCommand extends Command.RepositoryCommand {
         }
     }
 
+    /** Moves a change that the remote refuses to the end of the queue, so that its dependents can land without it. */
+    record RequeueChange(ChangeId change, String mainlineCommit) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+
+        @Override
+        public int getMinRulesVersion() {
+            return RulesVersion.V4;
+        }
+    }
+
     /** Records the jobs that {@code mainlineCommit} requires. A change whose jobs differ from before is built again. */
     record RequireJobs(String mainlineCommit, List<RequiredJob> jobs) implements MainlineCommand {
         @Override

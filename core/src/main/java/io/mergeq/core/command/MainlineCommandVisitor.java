@@ -14,6 +14,8 @@ public interface MainlineCommandVisitor<X extends Exception> {
 
     void visit(MainlineCommand.WidenTargets command) throws X;
 
+    void visit(MainlineCommand.RequeueChange command) throws X;
+
     void visit(MainlineCommand.SetRemoteError command) throws X;
 
     void visit(MainlineCommand.RecheckMainline command) throws X;

@@ -99,6 +99,12 @@ public final class LandingManager implements MainlineCommandVisitor<CommandRejec
     }
 
     @Override
+    public void visit(MainlineCommand.RequeueChange requeue) throws CommandRejectedException {
+        requireIdleMainline(requeue.mainlineCommit());
+        verdicts.requeueChange(state.requirePendingChange(requeue.change()));
+    }
+
+    @Override
     public void visit(MainlineCommand.RequireJobs requirement) throws CommandRejectedException {
         requireIdleMainline(requirement.mainlineCommit());
         RequiredJobsUpdate.replaceJobs(state, builds, requirement.jobs());

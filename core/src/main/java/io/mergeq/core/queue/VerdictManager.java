@@ -17,6 +17,7 @@ import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildManager;
 import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.legacy.LegacyVerdicts;
+import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.mainline.QueueMode;
 import java.util.HashSet;
 import java.util.List;
@@ -88,6 +89,12 @@ public final class VerdictManager {
             state.events.add(new AttributionEvent.PassesRequired(change.getId(), command.passCount()));
             scheduleEvaluation(change);
         }
+    }
+
+    /** Holds {@code change} as a suspect. Without dependencies, it is released in the same transition. */
+    public void requeueChange(PendingChange change) {
+        moves.clearPriority(change);
+        holds.holdChange(change, HoldReason.SUSPECTED);
     }
 
     public void scheduleEvaluation(PendingChange change) {

@@ -49,7 +49,7 @@ record GitIntentRemote(Mirror mirror, LandingOptions options) implements IntentR
         } catch (GitException e) {
             // A push can time out for its content, so the intent is abandoned instead of repeated.
             return Optional.of(
-                    () -> new IntentOutcome(IntentOutcome.Kind.REMOTE_ERROR, String.valueOf(e.getMessage())));
+                    () -> new IntentOutcome(IntentOutcome.Kind.INCONCLUSIVE, String.valueOf(e.getMessage())));
         }
         return push.exitStatus() == 0 ? Optional.empty() : Optional.of(() -> findCause(intent, branchRef, push));
     }
@@ -71,14 +71,13 @@ record GitIntentRemote(Mirror mirror, LandingOptions options) implements IntentR
 
     private IntentOutcome findCause(LandingIntent intent, String branchRef, GitResult push) {
         PushRefusal refusal = PushRefusal.fromPush(push, branchRef);
-        boolean declined;
+        IntentOutcome.Kind kind;
         try {
-            declined = new HookCheck(mirror, options.commits()).isCausedByCommits(intent, branchRef, refusal);
+            kind = new HookCheck(mirror, options.commits()).classifyRefusal(intent, branchRef, refusal);
         } catch (GitException e) {
-            declined = false;
+            kind = IntentOutcome.Kind.REMOTE_ERROR;
         }
-        return new IntentOutcome(
-                declined ? IntentOutcome.Kind.DECLINED : IntentOutcome.Kind.REMOTE_ERROR, refusal.formatMessage());
+        return new IntentOutcome(kind, refusal.formatMessage());
     }
 
     private GitResult pushFence(LandingIntent intent, String fence, List<String> mainlineArguments)

@@ -41,17 +41,21 @@ public final class HookCheck {
         this.mirror = mirror;
     }
 
-    /** Returns whether the commits of {@code intent} are known to be the cause of {@code refusal}. */
-    boolean isCausedByCommits(LandingIntent intent, String branchRef, PushRefusal refusal) throws GitException {
+    /** Returns what probes show about the cause of {@code refusal}. */
+    IntentOutcome.Kind classifyRefusal(LandingIntent intent, String branchRef, PushRefusal refusal)
+            throws GitException {
         for (boolean addsFile : List.of(false, true)) {
             String probe = writeProbe(intent.baseCommit(), intent.commitTimeS(), addsFile);
             if (isAccepted(runHooks(probe, branchRef), refusal)) {
-                return (refusal.isDeclinedByHook()
+                if ((refusal.isDeclinedByHook()
                                 && !namesGeneralCause(refusal, intent.baseCommit() + ".." + intent.getTipCommit()))
-                        || followsCommits(intent, branchRef, refusal, probe);
+                        || followsCommits(intent, branchRef, refusal, probe)) {
+                    return IntentOutcome.Kind.DECLINED;
+                }
+                return refusal.isDeclinedByHook() ? IntentOutcome.Kind.REMOTE_ERROR : IntentOutcome.Kind.INCONCLUSIVE;
             }
         }
-        return false;
+        return IntentOutcome.Kind.REMOTE_ERROR;
     }
 
     /** Returns whether the remote always declines the commits of {@code intent}, and always accepts one of {@code probes}. */

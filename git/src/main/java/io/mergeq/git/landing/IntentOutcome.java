@@ -11,6 +11,8 @@ public record IntentOutcome(Kind kind, String message) {
         ABANDONED,
         /** The remote declined the commits, and accepted a probe without them. */
         DECLINED,
+        /** The push failed at a step that no probe reaches, so only the landing of other commits can show the cause. */
+        INCONCLUSIVE,
         /** The push failed for a cause that is not known to lie in the commits. */
         REMOTE_ERROR
     }
