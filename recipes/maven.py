@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from xml.etree import ElementTree
 
+from maven_paths import PROPERTY, find_named_modules
 from recipe import (
     Target,
     find_owner,
@@ -30,9 +31,7 @@ FAILED_PROJECT = re.compile(r"\[ERROR\] Failed to execute goal .*?on project ([^
 QUALIFIED_CLASS = re.compile(r"(?<![\w./])(?!javax?\.)((?:[a-z]\w*\.)+[A-Z]\w*)")
 MISSING_CLASS = re.compile(r"symbol: +class (\w+)")
 TEST_FRAME = re.compile(r"(?<![\w./])([A-Z]\w*)[.$][\w$]+:(\d+)")
-PROPERTY = re.compile(r"\$\{[^}]*\}")
 OWN_DIRECTORY = re.compile(r"\$\{(project\.)?basedir\}")
-ROOT_DIRECTORY = re.compile(r"\$\{(maven\.multiModuleProjectDirectory|session\.\w+Directory|project\.rootDirectory)\}")
 COORDINATES = re.compile(r"[\w.${}-]+:([\w.${}-]+)(:[\w.${}-]*)*")
 HTML_ENTITY = re.compile(rb"&(?!(amp|lt|gt|quot|apos);)\w+;")
 ANY_ID = "${any}"
@@ -79,17 +78,6 @@ def list_referenced_ids(project: ElementTree.Element) -> set[str]:
     }
 
 
-def list_referenced_paths(project: ElementTree.Element, directory: Path) -> Iterator[Path]:
-    """Returns the paths outside `directory` that settings name, such as shared sources or resources."""
-    for element in project.iter():
-        if not element.tag.endswith(("module", "subproject", "relativePath")):
-            text = OWN_DIRECTORY.sub(".", get_text(element)).replace("${project.parent.basedir}", "..")
-            if root := ROOT_DIRECTORY.match(text):
-                yield Path("." + text[root.end() :])
-            elif text.startswith(("../", "./../")):
-                yield directory / text
-
-
 def can_be_equal(first_id: str, second_id: str) -> bool:
     """A property matches any text, because a missing dependency could break the mainline."""
     if "${" not in first_id and "${" not in second_id:
@@ -131,17 +119,27 @@ def find_parent(pom_file: Path) -> Path | None:
     return next((path for path in files if can_be_equal(parent_id, get_text(read_pom(path), "{*}artifactId"))), None)
 
 
+def list_lineage(pom_file: Path) -> list[Path]:
+    """Returns `pom_file` and its ancestors in the repository, nearest first."""
+    lineage = [pom_file]
+    while (parent := find_parent(lineage[-1])) and parent not in lineage:
+        lineage.append(parent)
+    return lineage
+
+
 @functools.cache
 def read_modules() -> dict[str, Module]:
     """Returns the modules by directory. It runs no plugin and needs no network."""
     modules: dict[str, Module] = {}
+    directories = {path.parent for path in list_pom_files()}
     for pom_file in list_pom_files():
         module = modules.setdefault(str(pom_file.parent), Module())
         module.pom_files.append(pom_file)
         module.artifact_ids.add(get_text(read_pom(pom_file), "{*}artifactId"))
-        for path in map(Path, find_reachable([str(pom_file)], lambda name: map(str, filter(None, [find_parent(Path(name))])))):
+        lineage = list_lineage(pom_file)
+        module.referenced_paths |= find_named_modules({path: read_pom(path) for path in lineage}, directories)
+        for path in lineage:
             project = read_pom(path)
-            module.referenced_paths.update(list_referenced_paths(project, pom_file.parent))
             module.has_remote_parent |= project.find("{*}parent") is not None and find_parent(path) is None
             # A parent that is a module is a dependency, and has its own.
             if path == pom_file or path not in list_pom_files():

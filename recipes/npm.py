@@ -28,6 +28,7 @@ ROOT = "."
 COLOR_CODE = re.compile(r"\x1b\[[\d;]*m")
 # A cycle is built without its edge of least weight.
 WEIGHTS_BY_FIELD = {"dependencies": 4, "optionalDependencies": 3, "peerDependencies": 2, "devDependencies": 1}
+DELEGATION = r"npm (run(-script)? )?{}( --if-present)? (--workspaces|--?ws)( --if-present)?"
 NPM_INIT_TEST_SCRIPT = 'echo "Error: no test specified" && exit 1'
 
 
@@ -66,13 +67,12 @@ def index_workspaces() -> dict[str, str]:
 def list_scripts(name: str) -> set[str]:
     """Returns which of `build` and `test` do work of their own. The root's may only repeat those of the workspaces."""
     scripts = read_manifest(name).get("scripts", {})
-    delegation = r"npm (run(-script)? )?{}( --if-present)? (--workspaces|--?ws)( --if-present)?"
     return {
         script
         for script in {"build", "test"} & scripts.keys()
         if name != ROOT
         or scripts.keys() & {f"pre{script}", f"post{script}"}
-        or not (scripts[script] == NPM_INIT_TEST_SCRIPT or re.fullmatch(delegation.format(script), scripts[script]))
+        or not (scripts[script] == NPM_INIT_TEST_SCRIPT or re.fullmatch(DELEGATION.format(script), scripts[script]))
     }
 
 
@@ -127,11 +127,23 @@ def read_dependencies() -> dict[str, dict[str, int]]:
     return {**graph, ROOT: dict.fromkeys(names, 0)} if list_scripts(ROOT) or not names else graph
 
 
-def list_build_order() -> list[str]:
-    """Returns all targets, dependencies first. Those of the root precede the other workspaces, and the root itself is last."""
+def prepares_workspaces(script: str) -> bool:
+    """Returns whether the root's `script` runs that of every workspace after a step of its own."""
+    scripts = read_manifest(ROOT).get("scripts", {})
+    delegation = re.search(DELEGATION.format(script), scripts.get(script, ""))
+    return delegation is not None and (delegation.start() > 0 or f"pre{script}" in scripts)
+
+
+def list_build_order(script: str) -> list[str]:
+    """Returns all targets, dependencies first. Those of the root precede the other workspaces, and only its dependents follow it."""
     declared = {name: {other: weight for other, weight in edges.items() if weight} for name, edges in read_dependencies().items()}
     shared = find_reachable(list_shared_workspaces(), declared.__getitem__)
-    return sorted(sort_by_dependencies(declared), key=lambda name: (name == ROOT, name not in shared))
+    is_root_first = prepares_workspaces(script)
+
+    def follows_root(name: str) -> bool:
+        return name != ROOT and (is_root_first or ROOT in find_reachable([name], list_requirements))
+
+    return sorted(sort_by_dependencies(declared), key=lambda name: (follows_root(name), name == ROOT, name not in shared))
 
 
 def read_targets(_arguments: list[str]) -> list[Target]:
@@ -155,10 +167,9 @@ def build_targets(names: list[str] | None, arguments: list[str]) -> int:
     for name in sorted(tested):
         if not list_scripts(name):
             print(f"Target {name} has no build or test script, so only its dependents test it.", flush=True)
-    # One order of all targets makes a result independent of the selection.
-    order = list_build_order()
     for script, selected in (("build", find_reachable(tested, graph.__getitem__)), ("test", tested)):
-        for name in order:
+        # One order of all targets makes a result independent of the selection.
+        for name in list_build_order(script):
             if name in selected and script in list_scripts(name):
                 scan_line = functools.partial(list_error_locations, name)
                 if status := run_tool(["npm", "run", script, *arguments], name, scan_line):

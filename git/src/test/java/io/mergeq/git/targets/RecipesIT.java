@@ -13,6 +13,9 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the Maven and npm recipes with the real tools. The npm test is skipped unless {@code npm} is on the path. */
 class RecipesIT {
@@ -187,6 +190,59 @@ class RecipesIT {
 
         writePom(".", "root", "<modules><module>${variant}</module></modules>");
         assertThat(listAffectedTargets("maven", "money/src/Money.java")).contains("literal");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<directory>${main.basedir}/libs/money/src</directory>",
+                "<directory>${project.parent.basedir}/libs/money/src</directory>",
+                "<directory>${defined.by.a.plugin}/libs/money/src</directory>",
+                "<directory>${project.build.directory}/../../../libs/money</directory>",
+                "<directory>../../libs</directory>",
+                "<directory>../../libs/${defined.by.a.plugin}/src</directory>",
+                "<directory>../..</directory><include>libs/money/src/*.java</include>",
+                "<directory>..\\..\\libs\\money</directory>",
+                "<arguments>-o out -I../../libs/money/api.yaml</arguments>",
+                "<urls>a.yaml,file:${basedir}/../../libs/money/api.yaml</urls>",
+                "<copy dir='../../libs/money/src'/>"
+            })
+    void mavenGraphHasAModuleThatASettingNamesByItsPath(String setting) throws Exception {
+        String parent = "<parent><groupId>example</groupId><artifactId>root</artifactId><version>1</version>"
+                + "<relativePath>../..</relativePath></parent>";
+        writePom(
+                ".",
+                "root",
+                "<url>https://example.com/</url><modules><module>libs/money</module><module>apps/app</module><module>apps/other</module></modules>"
+                        + "<properties><main.basedir>${project.basedir}/../..</main.basedir><loop>a/${loop}</loop></properties>"
+                        + "<build><includes>**/*.java</includes><output>${project.build.directory}/${name}</output></build>");
+        writePom("libs/money", "money", parent);
+        writePom("apps/other", "other", parent);
+        writePom("apps/app", "app", parent + "<build><configuration>" + setting + "</configuration></build>");
+
+        assertThat(listAffectedTargets("maven", "libs/money/src/Money.java"))
+                .containsExactlyInAnyOrder("libs/money", "apps/app");
+        assertThat(listAffectedTargets("maven", "apps/other/pom.xml")).containsExactly("apps/other");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "'build':'touch built' | 'root':'file:..'",
+                "'prebuild':'touch built','build':'npm run build --workspaces' | \"\"",
+                "'build':'touch built && npm run build --workspaces' | \"\""
+            })
+    void npmBuildsTheRootBeforeAWorkspaceThatNeedsIt(String scripts, String dependencies) throws Exception {
+        assumeTrue(runShell("command -v npm") == 0, "npm is not on PATH");
+        writePackage(".", "'name':'root','workspaces':['example'],'scripts':{" + scripts + "}");
+        writePackage(
+                "example",
+                "'name':'example','scripts':{'build':'test -e ../built'},'dependencies':{" + dependencies + "}");
+        assertThat(runShell("npm install --package-lock-only")).isZero();
+
+        assertBuildStatus("npm", String.join("\n", listAffectedTargets("npm", "example/README.md")), 0);
     }
 
     /** Breaks each of {@code files} in turn, which fails the full build. */
