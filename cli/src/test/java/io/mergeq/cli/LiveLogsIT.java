@@ -60,6 +60,9 @@ class LiveLogsIT {
                     assertThat(client.getBuildLog("b1", offset)).isEqualTo(new BuildLog("b1", "", offset, false));
                 }
 
+                assertThat(cluster.runCommand("logs", "change").assertSuccess().standardError())
+                        .contains("is incomplete");
+
                 cluster.killNode(cluster.findLeader());
                 Files.createFile(signals.resolve("release"));
 

@@ -60,7 +60,7 @@ final class ReloadingFile<T> implements Supplier<T> {
     private void reloadIfModified() {
         Map<String, Object> current = readVersion(file);
         boolean isModified = !current.equals(version);
-        // A repair such as chown leaves the version unchanged.
+        // A repair of the parent directory leaves the version unchanged.
         if (isModified || isUnreadable()) {
             version = current;
             try {
@@ -90,9 +90,10 @@ final class ReloadingFile<T> implements Supplier<T> {
                 .anyMatch(cause -> cause instanceof IOException && !(cause instanceof CharacterCodingException));
     }
 
+    /** A copy in place can preserve all of these attributes but {@code ctime}. */
     private static Map<String, Object> readVersion(Path file) {
         try {
-            return Files.readAttributes(file, "lastModifiedTime,size,fileKey");
+            return Files.readAttributes(file, "unix:ctime,lastModifiedTime,size,fileKey");
         } catch (IOException e) {
             return Map.of("error", e.getClass());
         }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,23 @@ class ReloadingFileTest {
         isAccessDenied = false;
 
         assertThatThrownBy(revocations::get).isInstanceOf(ConfigException.class);
+    }
+
+    @Test
+    void reloadsACopyThatKeepsTheSizeAndTheModificationTime() throws IOException {
+        Path file = revocations.getPath();
+        RevocationsFile.addRevocation(file, "builder-2", 1);
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+        assertThat(revocations.get()).containsOnlyKeys("builder-2");
+        Object changeTime = Files.getAttribute(file, "unix:ctime");
+
+        Files.writeString(file, Files.readString(file).replace("builder-2", "builder-3"));
+        // The file system's clock advances in steps.
+        do {
+            Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+        } while (Files.getAttribute(file, "unix:ctime").equals(changeTime));
+
+        assertThat(revocations.get()).containsOnlyKeys("builder-3");
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
@@ -44,6 +45,7 @@ final class FailoverTransport {
         long startNanos = System.nanoTime();
         Duration attemptTimeout = INITIAL_ATTEMPT_TIMEOUT;
         int timeoutCount = 0;
+        boolean hasUnknownOutcome = false;
         Map<URI, ApiError> errors = new LinkedHashMap<>();
         // A coordinator that timed out is skipped for one attempt timeout, while the others elect a leader.
         long[] skipUntilNanos = new long[coordinators.size()];
@@ -73,10 +75,12 @@ final class FailoverTransport {
                         throw e;
                     }
                     errors.put(coordinator, e.getError());
+                    hasUnknownOutcome |= !isRefusalForLoad(e.getCode());
                     backoffMs = Math.max(
                             backoffMs, Objects.requireNonNullElse(e.getError().retryAfterMs(), 0L));
                 } catch (IOException e) {
                     errors.put(coordinator, convertFailure(e));
+                    hasUnknownOutcome |= !(e instanceof ConnectException);
                     if (e instanceof SocketTimeoutException) {
                         skipUntilNanos[index] = System.nanoTime() - startNanos + INITIAL_ATTEMPT_TIMEOUT.toNanos();
                         if (++timeoutCount % coordinators.size() == 0
@@ -93,7 +97,7 @@ final class FailoverTransport {
                             .plusMillis(backoffMs)
                             .compareTo(retryTimeout)
                     >= 0) {
-                throw combineErrors(errors);
+                throw combineErrors(errors, hasUnknownOutcome && request.body() != null);
             }
             sleepWithJitter(backoffMs);
         }
@@ -127,12 +131,15 @@ final class FailoverTransport {
                 null);
     }
 
-    /** A refusal because of load says more than the unavailability of other coordinators. */
-    private static ApiException combineErrors(Map<URI, ApiError> errors) {
+    private static boolean isRefusalForLoad(ErrorCode code) {
+        return code == ErrorCode.QUEUE_FULL || code == ErrorCode.OVERLOADED;
+    }
+
+    /** A refusal because of load says more than the unavailability of other coordinators, but it also denies any effect. */
+    private static ApiException combineErrors(Map<URI, ApiError> errors, boolean mayTakeEffect) {
         StringJoiner message = new StringJoiner("; ", "no coordinator served the request (", ")");
         for (Map.Entry<URI, ApiError> entry : errors.entrySet()) {
-            ErrorCode code = entry.getValue().code();
-            if (code == ErrorCode.QUEUE_FULL || code == ErrorCode.OVERLOADED) {
+            if (!mayTakeEffect && isRefusalForLoad(entry.getValue().code())) {
                 return new ApiException(entry.getValue());
             }
             message.add(entry.getKey() + ": " + entry.getValue().message());

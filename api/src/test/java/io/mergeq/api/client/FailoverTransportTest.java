@@ -111,15 +111,29 @@ class FailoverTransportTest {
 
     @Test
     void prefersARefusalBecauseOfLoadAfterRetryTimeout() throws IOException {
-        // The refusal's retry delay exceeds this timeout.
-        FailoverTransport transport = createTransport(
-                Duration.ofSeconds(4),
-                startFailingServer(ErrorCode.UNAVAILABLE),
-                startFailingServer(ErrorCode.QUEUE_FULL));
+        URI stopped = startPausedServer();
+        URI full = startFailingServer(ErrorCode.QUEUE_FULL);
+        URI unavailable = startFailingServer(ErrorCode.UNAVAILABLE);
+        servers.get(0).close();
 
-        assertThatThrownBy(() -> transport.sendRequest(REQUEST, SubmitResponse.class))
-                .isInstanceOfSatisfying(
-                        ApiException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.QUEUE_FULL));
+        assertThatThrownBy(
+                        () -> createTransport(Duration.ZERO, stopped, full).sendRequest(REQUEST, SubmitResponse.class))
+                .hasMessage("QUEUE_FULL");
+        assertThatThrownBy(() -> createTransport(Duration.ZERO, unavailable, full)
+                        .sendRequest(ApiRequest.createGet("/v1/queue"), SubmitResponse.class))
+                .hasMessage("QUEUE_FULL");
+    }
+
+    @Test
+    void doesNotDenyTheEffectOfAWriteThatAnotherAttemptMayApply() throws IOException {
+        URI full = startFailingServer(ErrorCode.QUEUE_FULL);
+        for (URI other : List.of(startPausedServer(), startFailingServer(ErrorCode.UNAVAILABLE))) {
+            assertThatThrownBy(() ->
+                            createTransport(Duration.ZERO, other, full).sendRequest(REQUEST, SubmitResponse.class))
+                    .isInstanceOfSatisfying(
+                            ApiException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE))
+                    .hasMessageContaining("QUEUE_FULL");
+        }
     }
 
     @Test

@@ -88,6 +88,11 @@ public final class LogsCommand implements Callable<Integer> {
                                 .flush());
             }
             if (isLast) {
+                if (!log.complete()) {
+                    output.getErrorWriter()
+                            .println("The log of build " + selected + " is incomplete, because the build is running or"
+                                    + " its worker is not connected. Use --follow to wait for the rest.");
+                }
                 break;
             }
             partialLine = text.substring(end);

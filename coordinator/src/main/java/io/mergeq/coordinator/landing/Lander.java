@@ -229,14 +229,21 @@ public final class Lander {
         }
         // Git skips the compare-and-swap of a fence that already has the new value. If an intent were pushed twice, the
         // later push could therefore restore commits that an operator has removed.
-        return checked
-                ? repository.finishIntent(intent, state.changes())
-                : repository.abandonIntent(intent, "an earlier attempt may still be running");
+        if (!checked) {
+            return repository.abandonIntent(intent, "an earlier attempt may still be running");
+        }
+        try {
+            return repository.finishIntent(intent, state.changes());
+        } catch (RuntimeException | StackOverflowError e) {
+            // Unlike an error of the remote, it would recur for the same members.
+            IntentOutcome outcome = repository.abandonIntent(intent, LandingDiagnosis.describeError(e));
+            return outcome.kind() == IntentOutcome.Kind.LANDED
+                    ? outcome
+                    : new IntentOutcome(IntentOutcome.Kind.INCONCLUSIVE, outcome.message());
+        }
     }
 
     private StepResult finishIntent(LandingIntent intent, LandingState state) throws IOException {
-        // The mirror may lack the commits of another lander.
-
         IntentOutcome outcome = decideIntent(intent, state);
         if (!minPushInterval.isZero()) {
             int pushCount = outcome.kind() == IntentOutcome.Kind.LANDED ? 1 : PUSHES_PER_REFUSAL;

@@ -76,7 +76,8 @@ final class WaitClassifier {
                     WaitReason.HELD,
                     "Held because " + StatusMapper.convertEnum(hold, Hold.class).getDescription()
                             + ". On release it re-enters at the end of the queue and needs new builds.");
-        } else if (remoteError != null && FailureIsolation.findIsolatedChange(remoteError).isEmpty()) {
+        } else if (remoteError != null
+                && FailureIsolation.findIsolatedChange(remoteError).isEmpty()) {
             return new WaitStatus(WaitReason.REMOTE_ERROR, "Nothing lands while the git remote fails: " + remoteError);
         } else if (remoteError != null && isBlockedByIsolatedChange(queue, change, remoteError)) {
             return new WaitStatus(WaitReason.REMOTE_ERROR, "A build passed, but " + remoteError);

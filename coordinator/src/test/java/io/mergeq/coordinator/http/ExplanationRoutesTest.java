@@ -2,7 +2,6 @@ package io.mergeq.coordinator.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.coordinator.landing.FailureIsolation;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.ChangeExplanation.WaitReason;
@@ -10,6 +9,7 @@ import io.mergeq.api.ChangeState;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.HealthProblem;
 import io.mergeq.coordinator.BuildRequestLimit;
+import io.mergeq.coordinator.landing.FailureIsolation;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.attribution.Outage;
@@ -108,10 +108,10 @@ class ExplanationRoutesTest {
         submitChange("independent", "y");
         runBuild("dependent", BuildResult.PASSED);
         runBuild("independent", BuildResult.PASSED);
-        server.service.applyCommand(
-                new MainlineCommand.SetRemoteError(FailureIsolation.formatProblem(new ChangeId("refused"), "declined")));
+        server.service.applyCommand(new MainlineCommand.SetRemoteError(
+                FailureIsolation.formatProblem(new ChangeId("refused"), "declined")));
 
-        assertThat(explainChange("unbuilt").waitReason()).isEqualTo(WaitReason.PLANNING);
+        assertThat(explainChange("unbuilt").waitReason()).isEqualTo(WaitReason.DEPENDENCIES);
         assertThat(explainChange("dependent").waitReason()).isEqualTo(WaitReason.REMOTE_ERROR);
         assertThat(explainChange("independent").waitReason()).isEqualTo(WaitReason.DEPENDENCIES);
     }

@@ -2,19 +2,25 @@ package io.mergeq.coordinator.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
+import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.protocol.logs.LogChunk;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowClientTest {
     @AutoClose
@@ -47,6 +53,32 @@ class SlowClientTest {
             for (Socket socket : sockets) {
                 socket.close();
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/auth/redeem", "/v1/changes"})
+    void stalledUploadsDelayNoOtherRequest(String path) throws IOException, InterruptedException {
+        HttpRequest request = server.createBuilder(path, "alice")
+                .POST(HttpRequest.BodyPublishers.ofString("[]"))
+                .build();
+        String authorization = request.headers().firstValue("Authorization").orElseThrow();
+        try (Closer closer = Closer.create()) {
+            for (int index = 0; index < ApiLimits.MAX_REQUESTS_IN_FLIGHT; index++) {
+                Socket socket = closer.register(
+                        new Socket(request.uri().getHost(), request.uri().getPort()));
+                socket.setSoTimeout(20_000);
+                socket.getOutputStream()
+                        .write(("POST " + path + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: " + authorization
+                                        + "\r\nExpect: 100-continue\r\nContent-Length: 100\r\n\r\n")
+                                .getBytes(StandardCharsets.UTF_8));
+                // The interim response shows that the server waits for the body.
+                assertThat(socket.getInputStream().read()).isEqualTo('H');
+            }
+            assertThat(HttpClient.newHttpClient()
+                            .send(request, HttpResponse.BodyHandlers.ofString())
+                            .body())
+                    .contains("must be one JSON object");
         }
     }
 

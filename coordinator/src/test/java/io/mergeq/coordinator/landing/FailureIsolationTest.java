@@ -8,6 +8,7 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.GitException;
+import io.mergeq.git.landing.JobFile;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
@@ -44,7 +45,9 @@ class FailureIsolationTest {
         "createCommits, stack",
         "countCoveredCommits, git",
         "findGraphErrors, runtime",
-        "countCommitsBeforeJobEdit, stack"
+        "countCommitsBeforeJobEdit, stack",
+        "finishIntent, runtime",
+        "finishIntent, stack"
     })
     void failsOnlyTheChangeForWhichAStepThrows(String step, String errorKind) throws IOException {
         Throwable error = switch (errorKind) {
@@ -58,6 +61,18 @@ class FailureIsolationTest {
 
         queue.assertLanded("before", "after");
         queue.assertFailed("bad", FailureReason.PUSH_REJECTED, "injected");
+    }
+
+    @Test
+    void failsOnlyTheChangeWhoseJobsCannotBeValidated() throws IOException {
+        injectError(new IllegalStateException("injected"), (method, ids) -> method.equals("validateJobs"));
+        queue.submitChange("bad", JobFile.PATH, "jobs: []");
+        queue.submitChange("other", "x/other", "1");
+        queue.runBuilds("bad", "other");
+        queue.runLander();
+
+        queue.assertFailed("bad", FailureReason.PUSH_REJECTED, "injected");
+        queue.assertLanded("other");
     }
 
     @Test
