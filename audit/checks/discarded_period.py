@@ -6,7 +6,13 @@ from audit.record import CONTROL_OPERATIONS, CONTROL_TYPES, Json, Record
 
 
 def count_restored_events(record: Record) -> int:
-    return sum(event["time_s"] < record.restore["stop_time"] for event in record.event_logs[0]) if record.restore else 0
+    """The restore's own events have the backup's time. They start with the placeholder session that precedes its pause."""
+    if not record.restore:
+        return 0
+    events = [event for event in record.event_logs[0] if event["time_s"] < record.restore["stop_time"]]
+    if not any(event.get("actor") == "restore" for event in events):
+        return len(events)
+    return max(index for index, event in enumerate(events) if event["type"] == "session_opened")
 
 
 def get_restored_backup(record: Record) -> Json:
