@@ -7,6 +7,7 @@ import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.submission.AcceptedBranch;
+import io.mergeq.git.targets.GraphEdit;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,13 +21,13 @@ import java.util.stream.Collectors;
 final class OvertakenChanges {
     private OvertakenChanges() {}
 
-    /** Returns the changes that would affect further targets once {@code landableChanges} land ahead of them, in order. */
+    /** Returns the changes whose targets or builds would be incomplete once {@code landableChanges} land ahead of them, in order. */
     static Set<ChangeId> findChanges(LandingQueue queue, List<Submission> landableChanges) {
         Set<ChangeId> landedIds = new HashSet<>();
         Set<ChangeId> overtakenIds = new LinkedHashSet<>();
         for (AcceptedBranch change : AcceptedBranch.fromSubmissions(landableChanges)) {
             landedIds.add(change.getId());
-            if (!change.analysis().graphEdit().newInputs().isEmpty()) {
+            if (addsDependency(change.analysis().graphEdit())) {
                 overtakenIds.addAll(Sets.difference(
                         queue.readState((view, submissions) -> findAffectedChanges(view, change)), landedIds));
             }
@@ -34,16 +35,30 @@ final class OvertakenChanges {
         return overtakenIds;
     }
 
+    private static boolean addsDependency(GraphEdit edit) {
+        return edit.unknown()
+                || edit.newInputs().stream()
+                        .anyMatch(target -> !target.dependencies().isEmpty());
+    }
+
     private static Set<ChangeId> findAffectedChanges(QueueView view, AcceptedBranch branch) {
         PendingChange change = view.findUndecidedChange(branch.getId());
         return view.getPendingAndHeldChanges().stream()
-                .filter(other -> change != null && other.getAcceptedAtMs() <= change.getAcceptedAtMs())
+                .filter(other -> change != null && PendingChange.ACCEPTANCE_ORDER.compare(other, change) < 0)
                 .map(PendingChange::getSpec)
-                .filter(spec -> branch.analysis().graphEdit().newInputs().stream()
-                        .anyMatch(target -> !spec.affectsAllTargets()
-                                && !spec.listsTarget(target.name())
-                                && target.dependencies().stream().anyMatch(spec::listsTarget)))
+                .filter(spec -> !spec.affectsAllTargets() && isAffected(spec, branch))
                 .map(ChangeSpec::id)
                 .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    /**
+     * A change at the start of a new edge was not built with the changes at its end. It shares a target with {@code branch}. One
+     * at the end lacks the edge's target.
+     */
+    private static boolean isAffected(ChangeSpec change, AcceptedBranch branch) {
+        return !change.getSharedTargets(branch.spec()).isEmpty()
+                || branch.analysis().graphEdit().newInputs().stream()
+                        .flatMap(target -> target.dependencies().stream())
+                        .anyMatch(change::listsTarget);
     }
 }

@@ -116,6 +116,27 @@ class LandedContentTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"move", "hold"})
+    void buildsChangeAgainIfItsTargetGainsADependencyThatLandsFirst(String operation) throws IOException {
+        branches.submitNewBranch("app", "main", Map.of("z/file", "1"));
+        branches.submitNewBranch("library", "main", Map.of("x/file", "1"));
+        String graph = LandingFixture.TARGETS.replace("[z/]", "[z/], dependencies: [x]");
+        branches.submitNewBranch("edge", "main", Map.of(TargetAnalyzer.TARGETS_FILE, graph));
+        if (operation.equals("move")) {
+            queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("library"), true, "ada"));
+            queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("edge"), true, "ada"));
+        } else {
+            queue.holdAndRelease("app");
+        }
+
+        branches.buildAndLand("library", "edge", "app");
+        queue.assertLanded("library", "edge");
+
+        branches.buildAndLand("app");
+        queue.assertLandedAsBuilt("app");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"move", "hold"})
     void buildsChangeAgainIfItsDependenciesAreReordered(String operation) throws IOException {
         pushToMainline(Map.of(".gitattributes", "log merge=union\n", "y/log", "1\n"));
         for (String id : List.of("a", "b", "c")) {
