@@ -126,13 +126,12 @@ record AmbiguityCheck(String text, Functions functions, AbandonedJobs abandonedJ
     }
 
     private void checkPipeline(Pipeline pipeline, Context context) {
-        Command last = pipeline.getLastCommand();
-        if (pipeline.commands().size() > 1
-                && pipeline.commands().get(0).hasName("echo", "printf")
-                && NestedScript.readsScriptFromInput(last.words())) {
-            throw createError(last.end(), SCRIPT_ON_INPUT);
-        }
+        Command first = pipeline.commands().get(0);
+        boolean startsWithText = first.hasName("echo", "printf") || (first.hasHereDocument() && first.isFilter());
         for (Command command : pipeline.commands()) {
+            if (startsWithText && NestedScript.readsScriptFromInput(command.words())) {
+                throw createError(command.end(), SCRIPT_ON_INPUT);
+            }
             checkBuiltin(command);
             checkSubshells(command);
             for (List<Statement> condition : command.conditions()) {
@@ -193,6 +192,8 @@ record AmbiguityCheck(String text, Functions functions, AbandonedJobs abandonedJ
         } else if (command.hasName("wait", "kill", "exit", "exec", "trap")
                 && Command.findNameIndex(command.words()) > 0) {
             throw createError(command.end(), "write '" + command.getName() + "' without 'command' or 'builtin'");
+        } else if (command.setsLastPipe()) {
+            throw createError(command.end(), "'lastpipe' is not supported; write 'while ...; done < <(COMMAND)'");
         } else if (!functions.isEmpty() && command.exportsFunction()) {
             throw createError(command.end(), EXPORTED_FUNCTION);
         } else if (command.hasName("wait") && arguments.stream().anyMatch(word -> word.matches("-(?![nf-]$).*"))) {

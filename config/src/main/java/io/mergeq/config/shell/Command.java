@@ -88,6 +88,21 @@ record Command(
         return !getName().isEmpty() && words.get(findNameIndex(words)).isComputed();
     }
 
+    /** Returns whether its name is {@code name}, or has an expansion that may make it so. */
+    boolean mayHaveName(String name) {
+        String pattern = getName();
+        int firstIndex = pattern.indexOf(Word.EXPANSION);
+        return firstIndex < 0
+                ? pattern.equals(name)
+                : !pattern.contains("/")
+                        && name.startsWith(pattern.substring(0, firstIndex))
+                        && name.endsWith(pattern.substring(pattern.lastIndexOf(Word.EXPANSION) + 1));
+    }
+
+    boolean setsLastPipe() {
+        return hasName("shopt") && getArguments().containsAll(List.of("-s", "lastpipe"));
+    }
+
     boolean exportsFunction() {
         return hasName("export", "declare", "typeset")
                 && getArguments().stream().anyMatch(word -> word.matches("-\\w*f\\w*"));

@@ -71,7 +71,7 @@ final class Functions {
         return command.kind() != Kind.SIMPLE
                 || command.hasComputedName()
                 || command.hasName("eval", ".", "source")
-                || definitions.stream().anyMatch(definition -> command.hasName(getName(definition)));
+                || definitions.stream().anyMatch(definition -> command.mayHaveName(getName(definition)));
     }
 
     /** Returns whether, without {@code set -e}, a failure inside {@code command} may be missing from its status. */
@@ -168,7 +168,7 @@ final class Functions {
     }
 
     private static boolean callsAny(Command command, Set<String> names) {
-        return names.contains(command.getName()) || (command.hasComputedName() && !names.isEmpty());
+        return names.stream().anyMatch(command::mayHaveName);
     }
 
     static String getName(Command definition) {

@@ -66,9 +66,9 @@ record NestedScript(
                     : createScript(Kind.TRAP, findTrapAction(arguments), Optional.empty(), parser);
         }
         for (int index = 0; index < words.size(); index++) {
-            if (name.equals("flock")
-                    && index == words.size() - 2
-                    && words.get(index).value().equals("-c")) {
+            if (index < words.size() - 1
+                    && (name.equals("script") || (name.equals("flock") && followsLockFile(words, index)))
+                    && words.get(index).value().matches("-[a-z]*c|--command")) {
                 return createScript(
                         Kind.OTHER_SHELL, words.subList(index + 1, index + 2), Optional.of(words.get(0)), parser);
             }
@@ -148,8 +148,17 @@ record NestedScript(
         return arguments.size() < 2 || arguments.get(0).value().startsWith("-") ? List.of() : arguments.subList(0, 1);
     }
 
+    /** A later {@code -c} belongs to the program that flock(1) runs. */
+    private static boolean followsLockFile(List<Word> words, int index) {
+        return words.stream()
+                        .limit(index)
+                        .filter(word -> !word.value().matches("-.*|[\\d.]+"))
+                        .count()
+                == 2;
+    }
+
     private static boolean isShell(Word word) {
-        return SHELL.matcher(word.value()).matches();
+        return word.isShellVariable() || SHELL.matcher(word.value()).matches();
     }
 
     /** xargs(1) would replace another placeholder than <code>{}</code> in the inserted text too. */

@@ -1,20 +1,23 @@
 package io.mergeq.config.shell;
 
-/** The options and functions that precede a script, on its first line. */
+/**
+ * The options and functions that precede a script, on its first line. A trap can run inside a function and see its local
+ * variables, so these have the prefix {@code mq_}.
+ */
 final class Prelude {
     /** A subshell reports a failed substitution to the main shell by a signal. SIGUSR2 stands for {@code EX_TEMPFAIL}. */
     private static final String STATUS_FUNCTIONS = """
             mergeq_return() { return "$1"; };
-            mergeq_suspend_errexit() { mergeq_flags=$-; set +e; };
-            mergeq_resume_errexit() { case $mergeq_flags in *e*) set -e;; esac; };
-            mergeq_drain_input() { local status=$?; command -p cat <&0 >/dev/null 2>&1 & return "$status"; };
+            mergeq_suspend_errexit() { local mq_status=$?; mergeq_flags=$-; set +e; return "$mq_status"; };
+            mergeq_resume_errexit() { local mq_status=$?; case $mergeq_flags in *e*) set -e;; esac; return "$mq_status"; };
+            mergeq_drain_input() { local mq_status=$?; command -p cat <&0 >/dev/null 2>&1 & return "$mq_status"; };
             mergeq_buffer_input() {
               local file;
               file=$(TMPDIR=/tmp command -p mktemp) && command exec 3<"$file" 4>|"$file" && command -p rm "$file" && command -p cat >&4 ||
                 builtin kill -USR2 $$;
               command -p cat <&3;
             };
-            mergeq_accept_status() { local status=$?; case $status in "$1"|"${2-}"|"${3-}") ;; *) return "$status";; esac; };
+            mergeq_accept_status() { local mq_status=$?; case $mq_status in "$1"|"${2-}"|"${3-}") ;; *) return "$mq_status";; esac; };
             mergeq_require_no_match() { while [ $# != 1 ]; do [ "$1" = 0 ] || return "$1"; shift; done; [ "$1" = 1 ] || [ "$1" = 2 ]; };
             mergeq_report_failure() {
               case $?:$mergeq_flags in 0:*|"${1-}":*) ;; 75:*e*) builtin kill -USR2 $$;; *e*) builtin kill -USR1 $$;; esac;
@@ -31,71 +34,71 @@ final class Prelude {
      */
     private static final String JOB_FUNCTIONS = """
             mergeq_add_job() {
-              local pid number=0;
-              for pid in "${!mergeq_jobs[@]}"; do
-                [ "${mergeq_jobs[pid]}" != "$BASHPID" ] || number=$((mergeq_numbers[pid] > number ? mergeq_numbers[pid] : number));
+              local mq_pid mq_number=0;
+              for mq_pid in "${!mergeq_jobs[@]}"; do
+                [ "${mergeq_jobs[mq_pid]}" != "$BASHPID" ] || mq_number=$((mergeq_numbers[mq_pid] > mq_number ? mergeq_numbers[mq_pid] : mq_number));
               done;
-              mergeq_jobs[$!]=$BASHPID; mergeq_numbers[$!]=$((number + 1)); mergeq_ignored[$!]=$1; mergeq_extend_exit_trap;
+              mergeq_jobs[$!]=$BASHPID; mergeq_numbers[$!]=$((mq_number + 1)); mergeq_ignored[$!]=$1; mergeq_extend_exit_trap;
             };
             mergeq_resolve_job() {
-              local pid; mergeq_operand=$1;
+              local mq_pid; mergeq_operand=$1;
               case $1 in %[0-9]*)
-                for pid in "${!mergeq_jobs[@]}"; do
-                  [ "${mergeq_jobs[pid]}%${mergeq_numbers[pid]}" != "$BASHPID$1" ] || mergeq_operand=$pid;
+                for mq_pid in "${!mergeq_jobs[@]}"; do
+                  [ "${mergeq_jobs[mq_pid]}%${mergeq_numbers[mq_pid]}" != "$BASHPID$1" ] || mergeq_operand=$mq_pid;
                 done;;
               %*) mergeq_operand=$(jobs -p "$1") || mergeq_operand=$1;; esac;
               mergeq_pid=${mergeq_operand#-};
               case $mergeq_pid in ""|*[!0-9]*) mergeq_pid=0;; esac;
             };
-            mergeq_check_job() { local status=$?; [ "${mergeq_ignored[$1]-}" = ignored ] || return "$status"; };
+            mergeq_check_job() { local mq_status=$?; [ "${mergeq_ignored[$1]-}" = ignored ] || return "$mq_status"; };
             mergeq_wait_for_jobs() {
-              local pid status=0;
-              for pid in "${!mergeq_jobs[@]}"; do
-                if [ "${mergeq_jobs[pid]}" != "$BASHPID" ]; then :;
-                elif [ -z "${mergeq_ignored[pid]}" ]; then
-                  [ "$1" = all ] || echo "mergeq: waiting for job $pid, which was neither awaited nor killed" >&2;
-                  wait "$pid" || case $1:$? in remaining:143) ;; *) status=$?;; esac;
-                elif [ "$1" = all ]; then wait "$pid" || :; fi;
+              local mq_pid mq_status=0;
+              for mq_pid in "${!mergeq_jobs[@]}"; do
+                if [ "${mergeq_jobs[mq_pid]}" != "$BASHPID" ]; then :;
+                elif [ -z "${mergeq_ignored[mq_pid]}" ]; then
+                  [ "$1" = all ] || echo "mergeq: waiting for job $mq_pid, which was neither awaited nor killed" >&2;
+                  wait "$mq_pid" || case $1:$? in remaining:143) ;; *) mq_status=$?;; esac;
+                elif [ "$1" = all ]; then wait "$mq_pid" || :; fi;
               done;
-              return "$status";
+              return "$mq_status";
             };
             mergeq_wait_for_next_job() {
-              local pid status=0;
-              builtin wait -p pid "$@" || mergeq_check_job "${pid-0}" || status=$?;
-              if [ -n "${pid-}" ]; then unset "mergeq_jobs[$pid]";
-              elif [ "$status:$#" = 127:1 ]; then
-                for pid in "${!mergeq_jobs[@]}"; do [ "${mergeq_jobs[pid]}" != "$BASHPID" ] || { wait "$pid"; return; }; done;
+              local mq_pid mq_status=0;
+              builtin wait -p mq_pid "$@" || mergeq_check_job "${mq_pid-0}" || mq_status=$?;
+              if [ -n "${mq_pid-}" ]; then unset "mergeq_jobs[$mq_pid]";
+              elif [ "$mq_status:$#" = 127:1 ]; then
+                for mq_pid in "${!mergeq_jobs[@]}"; do [ "${mergeq_jobs[mq_pid]}" != "$BASHPID" ] || { wait "$mq_pid"; return; }; done;
               fi;
-              return "$status";
+              return "$mq_status";
             };
             mergeq_wait_for_sourced_jobs() {
-              local pid IFS=$'\\n'; for pid in $(jobs -p); do builtin wait "$pid" 2>/dev/null || :; done;
+              local mq_pid IFS=$'\\n'; for mq_pid in $(jobs -p); do builtin wait "$mq_pid" 2>/dev/null || :; done;
             };
             wait() {
-              local operand status=0 mergeq_operand mergeq_pid;
+              local mq_operand mq_status=0 mergeq_operand mergeq_pid;
               while [ "${1-}" = -f ] || [ "${1-}" = -- ]; do shift; done;
-              if [ $# = 0 ]; then mergeq_wait_for_jobs all || status=$?; mergeq_wait_for_sourced_jobs;
-              elif [ "$1" = -n ]; then mergeq_wait_for_next_job "$@" || status=$?;
+              if [ $# = 0 ]; then mergeq_wait_for_jobs all || mq_status=$?; mergeq_wait_for_sourced_jobs;
+              elif [ "$1" = -n ]; then mergeq_wait_for_next_job "$@" || mq_status=$?;
               else
-                for operand; do
-                  mergeq_resolve_job "$operand"; builtin wait "$mergeq_operand" || mergeq_check_job "$mergeq_pid" || status=$?;
+                for mq_operand; do
+                  mergeq_resolve_job "$mq_operand"; builtin wait "$mergeq_operand" || mergeq_check_job "$mergeq_pid" || mq_status=$?;
                   unset "mergeq_jobs[$mergeq_pid]";
                 done;
               fi;
-              return "$status";
+              return "$mq_status";
             };
             kill() {
-              local operand operands=() signal=TERM mergeq_operand mergeq_pid;
-              case ${1-} in -l|-L) builtin kill "$@"; return;; -s|-n) signal=$2; shift 2;; --) ;; -*) signal=${1#-}; shift;; esac;
+              local mq_operand mq_operands=() mq_signal=TERM mergeq_operand mergeq_pid;
+              case ${1-} in -l|-L) builtin kill "$@"; return;; -s|-n) mq_signal=$2; shift 2;; --) ;; -*) mq_signal=${1#-}; shift;; esac;
               [ "${1-}" != -- ] || shift;
-              signal=${signal^^};
-              for operand; do
-                mergeq_resolve_job "$operand"; operands+=("$mergeq_operand");
-                case ${signal#SIG} in TERM|KILL|INT|QUIT|HUP|15|9|2|3|1)
+              mq_signal=${mq_signal^^};
+              for mq_operand; do
+                mergeq_resolve_job "$mq_operand"; mq_operands+=("$mergeq_operand");
+                case ${mq_signal#SIG} in TERM|KILL|INT|QUIT|HUP|15|9|2|3|1)
                   ! builtin kill -0 -- "$mergeq_operand" 2>/dev/null || mergeq_ignored[mergeq_pid]=${mergeq_ignored[mergeq_pid]:-killed};;
                 esac;
               done;
-              builtin kill -s "${signal#SIG}" -- "${operands[@]}";
+              builtin kill -s "${mq_signal#SIG}" -- "${mq_operands[@]}";
             };
             """;
 
@@ -107,16 +110,16 @@ final class Prelude {
     private static final String EXIT_FUNCTIONS = """
             mergeq_extend_exit_trap() {
               trap - URG; eval "set -- $(trap -p EXIT)";
-              local action=${3--};
-              [ "$action" != - ] || action=:;
-              case $action in mergeq_start_exit*) return 0;; esac;
-              mergeq_actions[BASHPID]=$action$'\\n:'; trap 'mergeq_start_exit && :; eval "${mergeq_actions[BASHPID]}"; mergeq_exit 0' EXIT;
+              local mq_action=${3--};
+              [ "$mq_action" != - ] || mq_action=:;
+              case $mq_action in mergeq_start_exit*) return 0;; esac;
+              mergeq_actions[BASHPID]=$mq_action$'\\n:'; trap 'mergeq_start_exit && :; eval "${mergeq_actions[BASHPID]}"; mergeq_exit 0' EXIT;
             };
             mergeq_start_exit() { mergeq_statuses[BASHPID]=$?; return "${mergeq_statuses[BASHPID]}"; };
             mergeq_exit() {
-              local status=${1-$?} first=${mergeq_statuses[BASHPID]-};
-              if [ -n "$first" ] && [ "${1-0}" = 0 ]; then status=$first; [ "$first" != 0 ] || mergeq_wait_for_jobs remaining || status=$?; fi;
-              exit "$status";
+              local mq_status=${1-$?} mq_first=${mergeq_statuses[BASHPID]-};
+              if [ -n "$mq_first" ] && [ "${1-0}" = 0 ]; then mq_status=$mq_first; [ "$mq_first" != 0 ] || mergeq_wait_for_jobs remaining || mq_status=$?; fi;
+              exit "$mq_status";
             };
             mergeq_exec() {
               case " ${mergeq_jobs[*]-} " in *[!0-9]"$BASHPID"[!0-9]*) (exec "$@"); exit;; esac; exec "$@";

@@ -11,7 +11,8 @@ import java.util.Map;
  * stay right. It puts no {@code ||} after a block that needs {@code set -e}, because that turns the option off.
  */
 final class ScriptEditor {
-    private static final String REPEAT_STATUS = "; mergeq_return $?";
+    /** Its last argument keeps the value of {@code $_}. */
+    private static final String REPEAT_STATUS = "; mergeq_return $? \"$_\"";
 
     private final Map<Integer, String> prefixesByOffset = new HashMap<>();
     private final Map<Integer, String> suffixesByOffset = new HashMap<>();
@@ -67,6 +68,11 @@ final class ScriptEditor {
         boolean allowsFalse = context.allowsFalse && !context.isCondition;
         for (int index = 0; index < pipelines.size(); index++) {
             boolean isIgnored = index < unhandledIndex && statement.ignoresFailure();
+            Command last = pipelines.get(index).getLastCommand();
+            if ((index < unhandledIndex || context.isCondition) && last.hasName(".", "source")) {
+                // In POSIX mode, a missing file would end the shell.
+                wrapRange(last.words().get(0).start(), last.words().get(0).start(), "command ", "");
+            }
             editPipeline(
                     pipelines.get(index),
                     new Context(
@@ -157,6 +163,17 @@ final class ScriptEditor {
         if (command.hasName("exit") || (command.hasName("exec") && !arguments.isEmpty())) {
             int nameStart = command.words().get(0).start();
             wrapRange(nameStart, nameStart, "mergeq_", "");
+        } else if (command.hasName(".", "source")
+                && !arguments.isEmpty()
+                && arguments.get(0).matches("[\\w.][\\w.-]*")) {
+            // POSIX mode does not search the working directory.
+            int offset = command.words()
+                    .get(command.words().size() - arguments.size())
+                    .start();
+            wrapRange(offset, offset, "\"$([ ! -f " + arguments.get(0) + " ] || echo ./)\"", "");
+        } else if (command.kind() == Command.Kind.FUNCTION_DEFINITION
+                && !Functions.getName(command).matches("\\w+")) {
+            wrapRange(command.start(), command.end(), "{ set +o posix; ", "; set -o posix; }");
         } else if (command.hasName("trap")
                 && !arguments.isEmpty()
                 && !arguments.get(0).matches("-[lp]")) {
@@ -261,7 +278,8 @@ final class ScriptEditor {
 
     /** Runs a range in a subshell, in which {@code set -e} still applies, and then {@code handler} whatever its status. */
     private void addStatusHandler(int start, int end, String handler) {
-        wrapRange(start, end, " ( mergeq_suspend_errexit; ( mergeq_resume_errexit; ", " ); " + handler + " )");
+        wrapRange(
+                start, end, " ( mergeq_suspend_errexit && :; ( mergeq_resume_errexit && :; ", " ); " + handler + " )");
     }
 
     private void insertIntoWord(Word.Position position, String insertion) {

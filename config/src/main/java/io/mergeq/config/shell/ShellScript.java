@@ -64,8 +64,10 @@ public final class ShellScript {
         }
         Functions functions = new Functions(definitions);
         AbandonedJobs abandonedJobs = new AbandonedJobs(text, statements);
-        // Another shell would lack the functions that an edited, exported function calls.
-        if (refusesAmbiguity || commands.stream().anyMatch(Command::exportsFunction)) {
+        // Another shell would lack the functions that an edited, exported function calls, and an edited pipeline ends
+        // in a subshell.
+        if (refusesAmbiguity
+                || commands.stream().anyMatch(candidate -> candidate.exportsFunction() || candidate.setsLastPipe())) {
             new AmbiguityCheck(
                             text,
                             functions,

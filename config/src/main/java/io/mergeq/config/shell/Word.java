@@ -12,12 +12,15 @@ import java.util.regex.Pattern;
  * @param value the characters, with one {@link #EXPANSION} for each part that is known only when the script runs
  * @param positions the position in the script of each character of {@code value}, and then that of the word's end
  * @param isCommandOutput whether the word is a single command substitution
+ * @param isShellVariable whether the word is {@code $BASH} or {@code $SHELL}
  */
-record Word(int start, String value, List<Position> positions, boolean isCommandOutput) {
+record Word(int start, String value, List<Position> positions, boolean isCommandOutput, boolean isShellVariable) {
     /** No script contains this character. */
     static final char EXPANSION = '\0';
 
     private static final Pattern PARAMETER = Pattern.compile("\\$(?:[A-Za-z_]\\w*+|[-0-9@*#?$!])");
+
+    private static final Pattern SHELL_VARIABLE = Pattern.compile("\"?\\$(BASH|SHELL|\\{(BASH|SHELL)(:?-[^}]*+)?})\"?");
 
     /** An offset in the script, and the quotation mark that is open there or the empty string. */
     record Position(int offset, String quote) {
@@ -68,7 +71,8 @@ record Word(int start, String value, List<Position> positions, boolean isCommand
                 start,
                 value.toString(),
                 positions,
-                isSubstitution && value.toString().equals("" + EXPANSION));
+                isSubstitution && value.toString().equals("" + EXPANSION),
+                SHELL_VARIABLE.matcher(text).region(start, end).matches());
     }
 
     /** Returns whether it consists of expansions only. */

@@ -22,6 +22,12 @@ class ShellScriptTest {
             strings = {
                 "false\ntrue",
                 "false; true",
+                "status=1; trap 'exit $status' EXIT; exit 0",
+                "false || exit $(echo $?)",
+                "flock /dev/null sh -c 'false; true'",
+                "a-b() { false; true; }; a-b",
+                "a-b() { true; }\necho $(a-b; false; true)",
+                "source absent.sh; true",
                 "false | tee /dev/null",
                 "false | cat\ntrue",
                 "! yes | grep -q y\ntrue",
@@ -118,6 +124,9 @@ class ShellScriptTest {
             strings = {
                 "false || true\ntrue",
                 "! grep -qs a /nonexistent",
+                ": / && cd \"$_\" && test \"`: a && echo $_`\" = a",
+                "cd $(mktemp -d); echo a=1 >file; source file; rm -r $PWD; . ./absent.sh || test $a = 1",
+                "a-b() { true; }; a-b",
                 "! grep -q a /nonexistent; ! cat /nonexistent 2>/dev/null | grep -q a",
                 "test -z \"$(ls /nonexistent 2>/dev/null)$(grep -s a /nonexistent)\"",
                 "if [ \"$(cat /nonexistent 2>/dev/null | tr a b)\" = b ]; then false; fi",
@@ -251,6 +260,11 @@ class ShellScriptTest {
             server & pid=$!; make test & wait $! @ nothing waits
             server & make test & wait -n @ nothing waits
             first & second & make test; kill %1 @ nothing waits
+            f_a() { make a; make b; }; "f_$t" || status=1 @ before '||'
+            shopt -s lastpipe @ not supported
+            cat <<<'make a; make b' | bash | tee log @ standard input
+            "$BASH" -c 'make a; make b' @ this shell would ignore
+            script -qec 'make a; make b' log @ this shell would ignore
             flock file -c 'make a; make b' @ this shell would ignore
             make > >(sh check.sh) @ use a pipe
             docker run image sh -c 'make a; make b' @ this shell would ignore
