@@ -67,7 +67,8 @@ public final class WorkerGateway {
             }
         } else if (message instanceof WorkerMessage.CloseSession close) {
             executeCommand(
-                    new Command.CloseSession(session, close.shutdown() ? Long.valueOf(0) : null),
+                    new Command.CloseSession(
+                            session, close.shutdown() ? Long.valueOf(Command.CloseSession.SHUTDOWN) : null),
                     () -> stream.sendMessage(new CoordinatorMessage.SessionEnded(session)));
         }
     }

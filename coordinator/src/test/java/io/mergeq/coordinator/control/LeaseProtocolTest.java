@@ -178,7 +178,6 @@ class LeaseProtocolTest {
                         .isBetween(299_990L, 300_100L));
     }
 
-    /** An open bug: see journal/bug-k34-spurious-loss.md. */
     @Test
     void buildThatIsFundedWhileItsWorkerShutsDownIsNotLost() {
         VirtualWorker worker = cluster.addWorker("leaving", 1);
@@ -192,8 +191,8 @@ class LeaseProtocolTest {
 
         assertThat(cluster.getFinalBuilds("short"))
                 .extracting(BuildRecord::result)
-                .as("expected to fail")
-                .contains(BuildResult.LOST);
+                .contains(BuildResult.CANCELLED, BuildResult.PASSED)
+                .doesNotContain(BuildResult.LOST);
     }
 
     @Test

@@ -294,6 +294,9 @@ public sealed interface Command {
      * @param silentSinceMs when the worker stopped responding, if known; a build funded later did not cause its loss
      */
     record CloseSession(SessionId session, @Nullable Long silentSinceMs) implements Command {
+        /** The {@code silentSinceMs} of a worker's own shutdown. From rules version 4, its builds are cancelled, not lost. */
+        public static final long SHUTDOWN = -1;
+
         public CloseSession(SessionId session) {
             this(session, null);
         }

@@ -123,11 +123,18 @@ public final class SessionManager {
             state.closedSessions.remove(state.closedSessions.iterator().next());
         }
         long silentSinceMs = Objects.requireNonNullElse(command.silentSinceMs(), Long.MAX_VALUE);
-        BuildReport report = new BuildReport(
-                BuildResult.LOST, List.of(), "the session of worker " + session.workerName() + " ended");
+        boolean isShutdown = silentSinceMs == Command.CloseSession.SHUTDOWN && state.rulesVersion >= RulesVersion.V4;
+        BuildReport report = isShutdown
+                ? BuildReport.WORKER_SHUTDOWN
+                : new BuildReport(
+                        BuildResult.LOST, List.of(), "the session of worker " + session.workerName() + " ended");
         // A worker that shuts down costs a build only its own jobs.
         builds.repeatRuns(id, run -> run.getSpec().fundedAtMs() > silentSinceMs);
         for (Build build : state.ledger.getSessionBuilds(id)) {
+            if (isShutdown && !build.isJobRun()) {
+                // The worker has reported each build that it started.
+                builds.requestCancel(build, CancelReason.PREEMPTED);
+            }
             finishBuild(build, report, build.getSpec().fundedAtMs() <= silentSinceMs, /* isWorkerError= */ false);
         }
         state.ledger.removeSession(id);
