@@ -13,4 +13,7 @@ A registry of running nodes was rejected by reasoning: it would miss a cluster's
 **Tests.** `BubblewrapSandboxTest.hidesEveryClusterAndNodeBelowAConfiguredPath`, `hidesClusterInsideAnInstallationOnPath` and `refusesToShowADataDirectory`.
 
 **Cost and limits.** The search delays a command's start in proportion to the added directories. Its result is reused for ten times its duration.
-A mount cannot hide what does not exist yet, so a command that is already running sees a worker's data directory that is first created below an added path meanwhile.
+
+**A directory that is created later.** A mount cannot hide what does not exist yet. A node therefore looks through `/proc` for running builds that see its data directory, and waits for
+them before it writes its mirror (`newNodeWaitsForABuildThatSeesItsDataDirectory`). A target command's sandbox is replaced once a search finds a new directory (`hidesADataDirectoryThatIsCreatedBetweenRuns`).
+Killing those builds was rejected, because they would count as failed. A build that starts while a search's result is still reused can miss the new directory.

@@ -14,6 +14,7 @@ import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -226,10 +227,8 @@ class SandboxIT {
     }
 
     /** Gives the test's directory, with a copy of the program, to the account {@code nobody}. */
-    private void switchToOrdinaryAccount() {
+    private void switchToOrdinaryAccount() throws IOException {
         assumeTrue("root".equals(System.getProperty("user.name")), "only root can switch accounts");
-        // On some machines, only root can open /dev/net/tun.
-        network = "none";
         Path copy = directory.resolve("program");
         CommandProcess.startProgram(
                         Map.of(),
@@ -244,6 +243,10 @@ class SandboxIT {
                 .assertSuccess();
         launcher.addAll(List.of(
                 "setpriv", "--reuid", NOBODY_ID, "--regid", NOBODY_ID, "--clear-groups", copy.resolve("bin/mergeq")));
+        if (!Files.getPosixFilePermissions(Path.of("/dev/net/tun")).contains(PosixFilePermission.OTHERS_WRITE)) {
+            // Of the modes that need no device, this one gives a command the most access.
+            network = "host";
+        }
     }
 
     private CommandResult runMergeq(Object... arguments) {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -104,6 +105,7 @@ final class BubblewrapSandbox implements Sandbox {
                 .forEach(path -> LOGGER.warn("The sandbox omits {} while it does not exist", path));
         BubblewrapSandbox sandbox = new BubblewrapSandbox(config, dataDirectory.toAbsolutePath(), nodeVariables);
         sandbox.requireAvailability();
+        RunningBuilds.awaitBuildsThatSee(dataDirectory, FIRST_PROCESS_SCRIPT);
         return sandbox;
     }
 
@@ -153,6 +155,11 @@ final class BubblewrapSandbox implements Sandbox {
         prefix.addAll(systemFileOptions);
         prefix.addAll(List.of("/bin/sh", "-c", FIRST_PROCESS_SCRIPT, "sh"));
         return prefix;
+    }
+
+    @Override
+    public Set<Path> findNodePaths() throws IOException {
+        return hiddenPaths.findNodePaths();
     }
 
     @Override

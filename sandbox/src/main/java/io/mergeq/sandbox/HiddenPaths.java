@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The credentials and node data that a command must not see, although they may lie below a visible directory. */
 final class HiddenPaths {
@@ -45,6 +46,10 @@ final class HiddenPaths {
             depthsByRoot.put(path, Integer.MAX_VALUE);
         }
         this.finder = new NodeFileFinder(depthsByRoot);
+    }
+
+    Set<Path> findNodePaths() throws IOException {
+        return finder.findPaths();
     }
 
     /** Adds the hidden paths to {@code table}, which already has all visible ones. */

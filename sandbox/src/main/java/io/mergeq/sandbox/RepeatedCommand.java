@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
@@ -67,6 +68,7 @@ public final class RepeatedCommand {
     private @Nullable Process shell;
     private @Nullable CacheLayer layer;
     private @Nullable Object directoryKey;
+    private Set<Path> hiddenPaths = Set.of();
 
     /**
      * The result of one run.
@@ -134,7 +136,11 @@ public final class RepeatedCommand {
     private Process getShell() throws IOException, InterruptedException, ExecutionException {
         Object currentKey =
                 Files.readAttributes(directory, BasicFileAttributes.class).fileKey();
-        if (shell == null || !shell.isAlive() || !Objects.equals(currentKey, directoryKey)) {
+        Set<Path> nodePaths = sandbox.findNodePaths();
+        if (shell == null
+                || !shell.isAlive()
+                || !Objects.equals(currentKey, directoryKey)
+                || !hiddenPaths.containsAll(nodePaths)) {
             stopSandbox();
             layer = cache.startLayer(origin -> true, origin -> false);
             List<String> commandLine =
@@ -155,6 +161,7 @@ public final class RepeatedCommand {
             builder.environment().put("GIT_CEILING_DIRECTORIES", String.valueOf(directory.getParent()));
             shell = Uninterruptibles.getUninterruptibly(THREADS.submit(builder::start));
             directoryKey = currentKey;
+            hiddenPaths = nodePaths;
         }
         return Objects.requireNonNull(shell);
     }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Supplies the command line and the environment that confine a command. Implementations are thread-safe. */
 public interface Sandbox {
@@ -56,4 +57,9 @@ public interface Sandbox {
 
     /** Returns the only variables that the command may inherit. */
     Map<String, String> getEnvironment();
+
+    /** Returns the directories and files of clusters and nodes that a command would hide if it started now. */
+    default Set<Path> findNodePaths() throws IOException {
+        return Set.of();
+    }
 }

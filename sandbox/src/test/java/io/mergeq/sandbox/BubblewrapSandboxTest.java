@@ -2,6 +2,7 @@ package io.mergeq.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
@@ -16,12 +17,16 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -142,16 +147,42 @@ class BubblewrapSandboxTest {
         assertThat(listReadableFiles(SandboxConfig.DEFAULT)).containsExactly("home/tool/lib/a");
     }
 
-    /** An open bug: see journal/bug-builds-sandbox-shows-cluster-directory.md. */
     @Test
-    void hidesADataDirectoryThatIsCreatedWhileACommandRuns() throws Exception {
+    @Timeout(120)
+    void hidesADataDirectoryThatIsCreatedBetweenRuns() throws Exception {
         RepeatedCommand command =
                 createCommand(SandboxConfig.DEFAULT.withWritablePaths(directory), "cat ../../later/process.lock");
         command.runCommand(TIMEOUT);
         writeFiles("later/process.lock");
 
-        assertThat(command.runCommand(TIMEOUT).output()).as("expected to fail").isNotEmpty();
+        // The result of a search is reused for a short time.
+        while (!command.runCommand(TIMEOUT).output().isEmpty()) {
+            Thread.sleep(50);
+        }
         command.stopSandbox();
+    }
+
+    @Test
+    @Timeout(120)
+    void newNodeWaitsForABuildThatSeesItsDataDirectory() throws Exception {
+        Sandbox sandbox = BubblewrapSandbox.open(
+                SandboxConfig.DEFAULT.withWritablePaths(directory), directory.resolve("data"), nodeVariables);
+        List<String> words =
+                new ArrayList<>(sandbox.createCommandPrefix(List.of(), List.of(checkout), Optional.empty()));
+        words.addAll(List.of("sh", "-c", "echo; cat"));
+        ProcessBuilder builder = new ProcessBuilder(words).directory(checkout.toFile());
+        builder.environment().put("MERGEQ_BUILD_ID", "b1");
+        Process build = builder.start();
+        assertThat(build.getInputStream().read()).isEqualTo('\n');
+        writeFiles("later/process.lock");
+
+        FutureTask<Sandbox> start = new FutureTask<>(
+                () -> BubblewrapSandbox.open(SandboxConfig.DEFAULT, directory.resolve("later"), nodeVariables));
+        new Thread(start).start();
+
+        assertThat(catchThrowable(() -> start.get(3, TimeUnit.SECONDS))).isInstanceOf(TimeoutException.class);
+        build.getOutputStream().close();
+        assertThat(start.get()).isNotNull();
     }
 
     @Test
