@@ -34,6 +34,7 @@ TEST_FRAME = re.compile(r"(?<![\w./])([A-Z]\w*)[.$][\w$]+:(\d+)")
 OWN_DIRECTORY = re.compile(r"\$\{(project\.)?basedir\}")
 COORDINATES = re.compile(r"[\w.${}-]+:([\w.${}-]+)(:[\w.${}-]*)*")
 HTML_ENTITY = re.compile(rb"&(?!(amp|lt|gt|quot|apos);)\w+;")
+MANAGED_DEPENDENCIES = ".//{*}dependencyManagement/{*}dependencies/{*}dependency"
 ANY_ID = "${any}"
 
 
@@ -67,7 +68,7 @@ def list_referenced_ids(project: ElementTree.Element) -> set[str]:
     """Returns the artifact ids of the parent, dependencies, imports, plugins, extensions and plugin settings."""
     managed_ids = {
         dependency.find("{*}artifactId")
-        for dependency in project.iterfind(".//{*}dependencyManagement/{*}dependencies/{*}dependency")
+        for dependency in project.iterfind(MANAGED_DEPENDENCIES)
         if get_text(dependency, "{*}scope") != "import"
     }
     ignored_ids = managed_ids | set(project.iterfind(".//{*}exclusion/{*}artifactId"))
@@ -75,6 +76,24 @@ def list_referenced_ids(project: ElementTree.Element) -> set[str]:
     return {get_text(element) for element in project.iterfind("*//{*}artifactId") if element not in ignored_ids} | {
         # Settings such as an image's name look alike, and an id that is only properties would match every module.
         coordinates[1] for coordinates in settings if coordinates and PROPERTY.sub("", coordinates[1]).strip(".-_")
+    }
+
+
+def get_organization(project: ElementTree.Element) -> list[str]:
+    """Returns the first two components of the group id of a project."""
+    return (get_text(project, "{*}groupId") or get_text(project, "{*}parent/{*}groupId")).split(".")[:2]
+
+
+@functools.cache
+def list_substituted_ids() -> set[str]:
+    """Returns the managed modules of another organization's group, such as a patched library, which any artifact may use."""
+    projects = list(map(read_pom, list_pom_files()))
+    managed = (dependency for project in projects for dependency in project.iterfind(MANAGED_DEPENDENCIES))
+    own_organization = get_organization(read_pom(Path("pom.xml")))
+    return {get_text(dependency, "{*}artifactId") for dependency in managed} & {
+        get_text(project, "{*}artifactId")
+        for project in projects
+        if get_organization(project) != own_organization and "${" not in "".join(get_organization(project))
     }
 
 
@@ -157,7 +176,9 @@ def list_dependencies(name: str) -> set[str]:
     module = read_modules()[name]
     directories = set(map(Path, read_modules()))
     owners = {find_owner(path, directories) for path in module.referenced_paths} - {"."}
-    return owners.union(*map(find_modules, module.referenced_ids)) - {name}
+    has_remote_artifact = not all(map(find_modules, module.referenced_ids))
+    ids = module.referenced_ids | (list_substituted_ids() if has_remote_artifact else set())
+    return owners.union(*map(find_modules, ids)) - {name}
 
 
 def get_maven_command() -> list[str]:

@@ -64,10 +64,21 @@ def find_labels(texts: Iterable[str]) -> set[str]:
     return {f"//{package}:{name or posixpath.basename(package)}" for package, name in matches}
 
 
+def list_options() -> list[str]:
+    """Returns the text of the rc files, and this script's arguments."""
+    rc_files = find_reachable([".bazelrc"], lambda path: RC_IMPORT.findall(read_text(path)))
+    return [*map(read_text, rc_files), *sys.argv[1:]]
+
+
+def list_configured_paths() -> set[str]:
+    """Returns Bazel's wrapper script, and the words of options such as `--workspace_status_command` that may be paths."""
+    words = (word for text in list_options() for word in re.findall(r"[\w./+-]+", text))
+    return {"tools/bazel", *(posixpath.normpath(word).lstrip("/") for word in words)}
+
+
 def list_configured_labels(nodes: dict[str, ElementTree.Element]) -> set[str]:
     """Returns the labels in options such as a `label_flag` or `--run_under`, and those that the aspects in options can use."""
-    rc_files = find_reachable([".bazelrc"], lambda path: RC_IMPORT.findall(read_text(path)))
-    labels = find_labels([*map(read_text, rc_files), *sys.argv[1:]])
+    labels = find_labels(list_options())
     for aspect in [label for label in labels if label.endswith(".bzl")]:
         labels |= find_labels([read_text(convert_label_to_path(aspect))])
         labels |= {label for label, node in nodes.items() if node.tag == "rule" and label.startswith(aspect.split(":")[0] + ":")}
@@ -112,7 +123,7 @@ def read_targets() -> list[dict[str, object]]:
     expression = "deps(set(" + " ".join(f'"{label}"' for label in sorted(external_inputs)) + "))"
     dependencies = run_query(expression, "--keep_going", "--noimplicit_deps") if external_inputs else {}
     external_nodes = {label: node for label, node in dependencies.items() if label.startswith("@")}
-    global_paths = list_repository_inputs(external_nodes)
+    global_paths = list_repository_inputs(external_nodes) | list_configured_paths()
     configured_labels = list_configured_labels(nodes) & nodes.keys()
     global_paths |= {convert_label_to_path(label) for label in configured_labels if nodes[label].tag == "source-file"}
     global_labels = configured_labels | {name for name in rules if nodes[name].get("class") in GLOBAL_RULE_CLASSES}

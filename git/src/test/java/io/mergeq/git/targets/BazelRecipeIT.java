@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,13 +107,62 @@ class BazelRecipeIT {
                 "compiler/a.txt", "//app:app",
                 "lint/a.txt", "//app:app",
                 "teams/BUILD", "//private:a");
-        assertThat(runShell(directory.resolve("clone"), "'" + RECIPE_DIRECTORY + "/print_targets.py' 2>/dev/null"))
-                .isZero();
-        GraphUnion graph = new GraphUnion(List.of(GraphParser.parseGraph("output", readOutput(), path -> true)));
+        GraphUnion graph = readGraph();
         expectedTargets.forEach(
                 (path, target) -> assertThat(graph.findTransitiveDependents(graph.findOwners(List.of(path))))
                         .as(path)
                         .contains(target));
+    }
+
+    /** Breaks each file in turn, which fails the full build. A source is deleted, so that only a dependent rule fails. */
+    @Test
+    void buildOfAffectedTargetsFindsEveryBrokenFile() throws Exception {
+        String check = "load('//:check.bzl', 'check')\ncheck(name = 'check', srcs = ['%s'], count = %d)\n";
+        Map<String, String> files = Map.ofEntries(
+                Map.entry("WORKSPACE", "local_repository(name = 'vendor', path = 'vendor')\n"),
+                Map.entry(
+                        ".bazelrc",
+                        BAZELRC
+                                + "build --//flags:flag=//configured --workspace_status_command='sh tool/status.txt'\n"),
+                Map.entry("lib/BUILD", formatRule("lib", "")),
+                Map.entry("lib/a.txt", ""),
+                Map.entry("vendor/WORKSPACE", ""),
+                Map.entry("vendor/BUILD", formatRule("lib", "'@//lib'")),
+                Map.entry("vendor/a.txt", ""),
+                Map.entry("app/BUILD", check.formatted("@vendor//:lib", 3)),
+                Map.entry("configured/BUILD", formatRule("configured", "")),
+                Map.entry("configured/a.txt", ""),
+                Map.entry(
+                        "flags/BUILD",
+                        "label_flag(name = 'flag', build_setting_default = '//tool')\n" + check.formatted(":flag", 1)),
+                Map.entry("tool/status.txt", ""),
+                Map.entry("BUILD", ""),
+                Map.entry("check.bzl", """
+                        def check_count(ctx):
+                            if len(ctx.files.srcs) != ctx.attr.count:
+                                fail('a file is missing')
+                        check = rule(check_count, attrs = {'srcs': attr.label_list(), 'count': attr.int()})
+                        """));
+        TestRemote remote = createWorkspace();
+        remote.writeFiles(files);
+        assertBuildStatus("*\n", 0);
+        GraphUnion graph = readGraph();
+        assertThat(graph.findOwners(List.of("tool/status.txt"))).isEmpty();
+
+        for (String path : new TreeSet<>(files.keySet())) {
+            remote.writeFiles(Map.of(path, "not valid"));
+            if (path.endsWith(".txt")) {
+                Files.delete(remote.getCloneDirectory().resolve(path));
+            }
+            Set<String> owners = graph.findOwners(List.of(path));
+            // A file without an owner affects all targets.
+            if (!owners.isEmpty()) {
+                assertThat(runBuild(String.join("\n", graph.findTransitiveDependents(owners))))
+                        .as(path)
+                        .isNotZero();
+            }
+            remote.writeFiles(Map.of(path, files.get(path)));
+        }
     }
 
     @Test
@@ -160,11 +211,20 @@ class BazelRecipeIT {
         assertThat(analyzeBranch(remote, "source").targets()).containsExactly("//app:app", "//lib:lib", "//tool:tool");
     }
 
+    private GraphUnion readGraph() throws Exception {
+        assertThat(runShell(directory.resolve("clone"), "'" + RECIPE_DIRECTORY + "/print_targets.py' 2>/dev/null"))
+                .isZero();
+        return new GraphUnion(List.of(GraphParser.parseGraph("output", readOutput(), path -> true)));
+    }
+
     private void assertBuildStatus(String targets, int expectedStatus) throws Exception {
+        assertThat(runBuild(targets)).as(readOutput()).isEqualTo(expectedStatus);
+    }
+
+    private int runBuild(String targets) throws Exception {
         Path file = Files.writeString(directory.resolve("targets"), targets);
-        int status = runShell(
+        return runShell(
                 directory.resolve("clone"), "MERGEQ_TARGETS_FILE='" + file + "' '" + RECIPE_DIRECTORY + "/build.sh'");
-        assertThat(status).as(readOutput()).isEqualTo(expectedStatus);
     }
 
     private TestRemote createWorkspace() throws IOException {

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -128,7 +130,7 @@ class RecipesIT {
         writeFiles(files);
         assertThat(runShell("npm install --package-lock-only")).isZero();
 
-        assertBreakagesAreFound("npm", files);
+        assertBreakagesAreFound("npm", files, "not valid");
     }
 
     @Test
@@ -139,7 +141,7 @@ class RecipesIT {
         Map<String, String> files = Map.of("main.js", "require('money');", "packages/money/index.js", "");
         writeFiles(files);
         assertThat(runShell("npm install --package-lock-only")).isZero();
-        assertBreakagesAreFound("npm", files);
+        assertBreakagesAreFound("npm", files, "not valid");
 
         writePackage(".", "'name':'root','workspaces':['packages/*'],'scripts':{'test':'npm test --workspaces'}");
         assertThat(readTargets("npm")).extracting(Target::name).containsExactly("packages/money");
@@ -245,11 +247,78 @@ class RecipesIT {
         assertBuildStatus("npm", String.join("\n", listAffectedTargets("npm", "example/README.md")), 0);
     }
 
-    /** Breaks each of {@code files} in turn, which fails the full build. */
-    private void assertBreakagesAreFound(String recipe, Map<String, String> files) throws Exception {
+    /** Each broken file still compiles, so that only a dependent module fails. */
+    @Test
+    void mavenBuildOfAffectedTargetsFindsEveryBrokenFile() throws Exception {
+        String plugins = Pattern.compile(
+                        "<artifactId>maven-(resources|compiler|surefire|jar)-plugin</artifactId>\\s*<version>.*</version>")
+                .matcher(Files.readString(CHECKOUT.resolve("pom.xml")))
+                .results()
+                .map(match -> "<plugin>" + match.group() + "</plugin>")
+                .collect(Collectors.joining());
+        String build = "<build><pluginManagement><plugins>" + plugins + "</plugins></pluginManagement></build>";
+        writePom(
+                ".",
+                "root",
+                "<modules><module>money</module><module>text</module><module>shared</module><module>app</module></modules>"
+                        + build);
+        writePom("base", "base", formatJarDependency("money") + build);
+        writeJarPom("money", "root", "..", "");
+        writeJarPom("shared", "root", "..", "");
+        writeJarPom("text", "base", "../base", "");
+        writeJarPom(
+                "app",
+                "root",
+                "..",
+                formatJarDependency("text") + "<build><sourceDirectory>../shared/app</sourceDirectory></build>");
+        Map<String, String> files = Map.of(
+                "money/src/main/java/Money.java", "class Money {}",
+                "text/src/main/java/Text.java", "class Text extends Money {}",
+                "shared/app/App.java", "class App extends Text {}");
+        writeFiles(files);
+        writeFile("shared/app/Main.java", "class Main extends App {}");
+        writeFile(
+                "mvnw",
+                "#!/bin/sh\nrm -rf */target; MAVEN_OPTS=-XX:TieredStopAtLevel=1 exec '" + CHECKOUT
+                        + "/mvnw' --offline \"$@\"\n");
+        assertThat(directory.resolve("mvnw").toFile().setExecutable(true)).isTrue();
+
+        assertBreakagesAreFound("maven", files, "class Renamed {}");
+    }
+
+    @Test
+    void mavenModuleThatReplacesALibraryAffectsTheUsersOfRemoteArtifacts() throws Exception {
+        writePom(
+                ".",
+                "root",
+                "<modules><module>patched</module><module>app</module><module>plain</module></modules>"
+                        + "<dependencyManagement>" + formatDependency("patched") + "</dependencyManagement>");
+        writeFile(
+                "patched/pom.xml", "<project><groupId>org.library</groupId><artifactId>patched</artifactId></project>");
+        writePom("app", "app", formatDependency("framework"));
+        writePom("plain", "plain", "");
+
+        assertThat(listAffectedTargets("maven", "patched/src/A.java")).containsExactlyInAnyOrder("patched", "app");
+    }
+
+    private void writeJarPom(String module, String parent, String parentPath, String content) throws IOException {
+        writeFile(
+                module + "/pom.xml",
+                "<project><modelVersion>4.0.0</modelVersion><parent><groupId>example</groupId><artifactId>" + parent
+                        + "</artifactId><version>1</version><relativePath>" + parentPath
+                        + "</relativePath></parent><artifactId>" + module + "</artifactId>" + content + "</project>");
+    }
+
+    private static String formatJarDependency(String artifactId) {
+        return formatDependency(artifactId).replace("<type>pom</type>", "");
+    }
+
+    /** Gives each of {@code files} in turn the {@code brokenContent}, which fails the full build. */
+    private void assertBreakagesAreFound(String recipe, Map<String, String> files, String brokenContent)
+            throws Exception {
         assertBuildStatus(recipe, "*", 0);
         for (Map.Entry<String, String> file : files.entrySet()) {
-            writeFile(file.getKey(), "not valid");
+            writeFile(file.getKey(), brokenContent);
             assertBuildStatus(recipe, String.join("\n", listAffectedTargets(recipe, file.getKey())), 1);
             writeFile(file.getKey(), file.getValue());
         }
