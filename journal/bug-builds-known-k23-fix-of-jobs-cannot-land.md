@@ -9,6 +9,14 @@ push was to add would be skipped.
 
 Test: `JobFileTest.onlyARepairLandsWhileTheFileIsInvalid`.
 
-## Still open
-If the file is valid but a job can never pass, its repair is built with that job, and fails. Building a change with its own jobs would let any change remove its checks, so it needs a rule
-for when that is allowed, such as only while the mainline is broken. That rule is not written. A direct push repairs it.
+## A valid job that can never pass
+Its repair was built with that job, and was held. Now, if a job fails for a change that edits only `jobs.yaml` and replaces that job, the worker runs the job without the change.
+If it fails there too, the new command decides. Such a change gains nothing by this, because on a healthy mainline it could replace the job anyway.
+
+| Rejected by reasoning | Problem |
+| --- | --- |
+| Build every edit with its own jobs | A change could remove its own checks |
+| Skip the run without the change | A job that guards `jobs.yaml` itself could be removed |
+| Let the lander require the repair's jobs while the mainline is broken | Other changes would get verdicts from jobs that may never land |
+
+Test: `JobRepairTest`. Cost: up to three commands in one such build. A job whose labels no worker has never runs, so its repair needs such a worker or a direct push.

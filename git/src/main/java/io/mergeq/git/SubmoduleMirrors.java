@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,8 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The mirrors of one repository's submodules, in a directory beside its own mirror. Thread-safe. */
 public final class SubmoduleMirrors {
@@ -24,8 +21,6 @@ public final class SubmoduleMirrors {
 
     /** Starts the message of an error that a retry may fix. */
     public static final String UNAVAILABLE_SUBMODULE = "unavailable submodule";
-
-    private static final Logger LOGGER = LoggerFactory.getLogger(SubmoduleMirrors.class);
 
     /** The answers of a reachable server, or of the file system, for a repository that does not exist. */
     private static final Pattern MISSING_REPOSITORY_ERROR = Pattern.compile(
@@ -36,10 +31,7 @@ public final class SubmoduleMirrors {
     /** The atomic group keeps the host, to which the credentials of the URL belong. */
     private static final Pattern LAST_PATH_SEGMENT = Pattern.compile("^((?>\\w+://[^/]*/|[^/]*:|/).*?)[^/]+/$");
 
-    /** After a failed listing of tags, builds skip it for this time, so that a silent server does not delay each of them. */
-    private static final Duration TAG_RETRY_DELAY = Duration.ofMinutes(1);
-
-    private final Map<String, Long> retryTimesNsByUrl = new ConcurrentHashMap<>();
+    private final Map<String, SubmoduleTags> tagsByUrl = new ConcurrentHashMap<>();
     private final Path directory;
     private final String parentUrl;
     private final Map<String, Mirror> mirrorsByUrl = new HashMap<>();
@@ -75,26 +67,25 @@ public final class SubmoduleMirrors {
                     + Git.redactCredentials(url) + "; first land a change that only adds its entry to that file");
         }
         Mirror mirror = openMirror(resolvedUrl);
+        if (mirror.containsCommits(List.of(commit))) {
+            tagsByUrl
+                    .computeIfAbsent(
+                            resolvedUrl,
+                            unused -> new SubmoduleTags(url, () -> {
+                                mirror.getCloneRefs().fetchTags();
+                                return true;
+                            }))
+                    .refreshTags();
+            return mirror;
+        }
         synchronized (mirror) {
-            boolean isMirrored = mirror.containsCommits(List.of(commit));
-            Long retryAtNs = retryTimesNsByUrl.get(resolvedUrl);
-            if (isMirrored && retryAtNs != null && System.nanoTime() - retryAtNs < 0) {
-                return mirror;
-            }
             try {
                 mirror.getCloneRefs().fetchTags();
-                if (!isMirrored) {
-                    mirror.getFetcher().mirrorRefs("+refs/heads/*:refs/remotes/origin/*");
-                    mirror.fetchRefs(List.of("+" + commit + ":" + MirrorFiles.MAINLINE_REF))
-                            .requireSuccess();
-                }
+                mirror.getFetcher().mirrorRefs("+refs/heads/*:refs/remotes/origin/*");
+                mirror.fetchRefs(List.of("+" + commit + ":" + MirrorFiles.MAINLINE_REF))
+                        .requireSuccess();
             } catch (GitException e) {
-                if (!isMirrored) {
-                    throw classifyFetchError(url, commit, String.valueOf(e.getMessage()));
-                }
-                retryTimesNsByUrl.put(resolvedUrl, System.nanoTime() + TAG_RETRY_DELAY.toNanos());
-                LOGGER.warn(
-                        "Using the earlier tags of the submodule {}: {}", Git.redactCredentials(url), e.getMessage());
+                throw classifyFetchError(url, commit, String.valueOf(e.getMessage()));
             }
         }
         return mirror;

@@ -73,7 +73,7 @@ public final class JobFile {
     public List<RequiredJob> readDeclaredJobs(String tip) throws GitException {
         List<RequiredJob> jobs = jobsByCommit.get(tip);
         if (jobs == null) {
-            jobs = loadJobs(tip, pattern -> true);
+            jobs = loadJobs(git, tip, pattern -> true);
         }
         jobsByCommit.clear();
         jobsByCommit.put(tip, jobs);
@@ -82,9 +82,10 @@ public final class JobFile {
 
     /** Throws a {@link ConfigException} if the file of {@code commit} is invalid, or names a target that {@code commit} lacks. */
     public void validateJobs(String commit) throws GitException {
-        Optional<Predicate<String>> isKnownPattern = targets.loadPatternTest(commit, loadJobs(commit, pattern -> true));
+        Optional<Predicate<String>> isKnownPattern =
+                targets.loadPatternTest(commit, loadJobs(git, commit, pattern -> true));
         if (isKnownPattern.isPresent()) {
-            loadJobs(commit, isKnownPattern.get());
+            loadJobs(git, commit, isKnownPattern.get());
         }
     }
 
@@ -106,7 +107,9 @@ public final class JobFile {
         return unchanged.size();
     }
 
-    private List<RequiredJob> loadJobs(String commit, Predicate<String> isKnownPattern) throws GitException {
+    /** Returns the declared jobs of {@code commit}, and throws a {@link ConfigException} if its file is invalid. */
+    public static List<RequiredJob> loadJobs(Git git, String commit, Predicate<String> isKnownPattern)
+            throws GitException {
         // Unlike cat-file, ls-tree tells an absent file from a damaged mirror.
         String entry = git.runCommand(
                         "ls-tree", "--format=%(objectmode) %(objectname) %(objectsize)", commit, "--", PATH)

@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * The commits of one build.
  *
- * @param base {@code mainline} with the changes that the build assumes to land before its head
+ * @param base {@code mainline} with the changes that the build assumes to land before its head. The command sees it as the
+ *     mainline, because a serial queue would test the head against it
  * @param tip {@code base} with the head, if the build has one
  */
 record BuildCommits(String mainline, String base, String tip) {
@@ -14,5 +15,9 @@ record BuildCommits(String mainline, String base, String tip) {
         List<String> commits = applied.commits();
         return new BuildCommits(
                 mainline, commits.size() < 2 ? mainline : commits.get(commits.size() - 2), applied.tip());
+    }
+
+    BuildCommits withoutHead() {
+        return new BuildCommits(mainline, base, base);
     }
 }

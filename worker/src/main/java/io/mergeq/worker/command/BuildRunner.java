@@ -7,8 +7,8 @@ import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.Git;
@@ -34,13 +34,14 @@ import org.jspecify.annotations.Nullable;
 /** Takes a build through fetch, merge, checkout and command, while the calling thread waits. Thread-safe. */
 final class BuildRunner {
     /** Delays the cancellation of a build that needs a landing first, so that it is not funded again in a tight loop. */
-    private static final Duration PENDING_SUBMODULE_BACKOFF = Duration.ofSeconds(3);
+    private static final Duration PENDING_SETTINGS_BACKOFF = Duration.ofSeconds(3);
 
     private static final long WORKSPACE_POLL_INTERVAL_MS = 100;
 
     /** {@code EX_TEMPFAIL} of {@code sysexits.h}. */
     private static final int INFRASTRUCTURE_ERROR_STATUS = 75;
 
+    private static final String INVALID_TREE_PREFIX = "cannot check out the tree: ";
     private static final int MAX_MESSAGE_LENGTH = 1_000;
     private static final BuildReport ABORTED = createReport(BuildResult.LOST, "the worker's session ended");
     private static final BuildReport MIRROR_DAMAGED =
@@ -54,6 +55,10 @@ final class BuildRunner {
 
     /** A stack, so that builds use few checkouts, and the most recently updated ones. */
     private final BlockingDeque<Workspace> freeWorkspaces;
+
+    /** What the commands of one build share. */
+    private record BuildContext(
+            BuildRequest request, Workspace workspace, BuildOrigins origins, BuildControl control, BoundedLog log) {}
 
     BuildRunner(
             BuildConfig config,
@@ -143,35 +148,64 @@ final class BuildRunner {
             return failure.toBuildReport();
         }
         Set<ChangeId> diverged = ModifiedPaths.findDivergedChanges(mirror.getGit(), request, applied.commits());
-        List<String> targets = request.targets();
         if (!diverged.isEmpty()) {
             log.writeNote("these changes modify other paths than at their submission: " + diverged);
-            targets = diverged.contains(request.head().id()) ? List.of(ChangeSpec.ALL_TARGETS) : targets;
         }
-        BuildReport report = buildCommit(request, workspace, applied, targets, control, log);
+        BuildReport report = buildCommit(request, workspace, applied, control, log);
         // A named target would attribute the failure to the head, although a diverged dependency may have broken it.
         return diverged.isEmpty() ? report : createReport(report.result(), report.message());
     }
 
     private BuildReport buildCommit(
-            BuildRequest request,
-            Workspace workspace,
-            ApplyResult applied,
-            List<String> targets,
-            BuildControl control,
-            BoundedLog log)
+            BuildRequest request, Workspace workspace, ApplyResult applied, BuildControl control, BoundedLog log)
             throws IOException, InterruptedException {
         String mainlineCommit = Objects.requireNonNull(request.mainlineCommit());
         BuildCommits commits = BuildCommits.fromResult(mainlineCommit, applied);
         BuildOrigins origins = new BuildOrigins(mirror.getGit(), mainlineCommit, applied);
+        BuildContext build = new BuildContext(request, workspace, origins, control, log);
+        RequiredJob job = request.job();
+        BuildReport report = runCommand(build, commits, job == null ? config.command() : job.command());
+        if (report.result() == BuildResult.PASSED) {
+            workspace.retainCache(origins);
+        } else if (report.result() == BuildResult.FAILED && !report.message().startsWith(INVALID_TREE_PREFIX)) {
+            // The mirror's own runner would take an error message that quotes a path for damage.
+            Git git = new Git(mirror.getDirectory());
+            report = report.withHints(
+                    HintFinder.findHints(git, request, applied.commits(), workspace.readErrorLocations()));
+            return job == null ? report : tryRepair(build, commits, job).orElse(report);
+        }
+        return report;
+    }
+
+    /** Returns the result of the head as a {@link JobRepair}, unless the failure of {@code job} counts against it. */
+    private Optional<BuildReport> tryRepair(BuildContext build, BuildCommits commits, RequiredJob job)
+            throws IOException, InterruptedException {
+        Optional<JobRepair> repair = JobRepair.findRepair(mirror.getGit(), commits, job);
+        if (repair.isEmpty()) {
+            return Optional.empty();
+        }
+        build.log.writeNote("the change only edits the jobs, so job " + job.name() + " runs again without it");
+        BuildReport baseReport = runCommand(build, commits.withoutHead(), job.command());
+        if (baseReport.result() != BuildResult.FAILED) {
+            return Optional.of(baseReport).filter(report -> report.result() != BuildResult.PASSED);
+        }
+        build.log.writeNote(
+                "job " + job.name() + " fails without the change too, so the change's version of it decides");
+        Optional<String> command = repair.get().command();
+        return Optional.of(
+                command.isEmpty() ? BuildReport.of(BuildResult.PASSED) : runCommand(build, commits, command.get()));
+    }
+
+    private BuildReport runCommand(BuildContext build, BuildCommits commits, String command)
+            throws IOException, InterruptedException {
+        BuildRequest request = build.request;
+        Workspace workspace = build.workspace;
+        BuildControl control = build.control;
         try {
             Callable<Workspace> preparation = () -> {
                 workspace.releaseCache();
-                workspace.prepareCache(origins, request.kind() == BuildKind.MAINLINE_CHECK);
-                workspace.prepareBuild(
-                        commits,
-                        request.job() == null ? config.command() : request.job().command(),
-                        targets);
+                workspace.prepareCache(build.origins, request.kind() == BuildKind.MAINLINE_CHECK);
+                workspace.prepareBuild(commits, command, request.targets());
                 return workspace;
             };
             Optional<String> error =
@@ -182,22 +216,13 @@ final class BuildRunner {
                 return createReport(BuildResult.CANCELLED, "cannot fetch the tree's files: " + error.get());
             }
             Map<String, String> environment = BuildEnvironment.createVariables(request, commits, workspace);
-            BuildReport report = toReport(watchdog.runCommand(workspace, environment, control, log), workspace);
-            if (report.result() == BuildResult.PASSED) {
-                workspace.retainCache(origins);
-            } else if (report.result() == BuildResult.FAILED) {
-                // The mirror's own runner would take an error message that quotes a path for damage.
-                Git git = new Git(mirror.getDirectory());
-                return report.withHints(
-                        HintFinder.findHints(git, request, applied.commits(), workspace.readErrorLocations()));
-            }
-            return report;
+            return toReport(watchdog.runCommand(workspace, environment, control, build.log), workspace);
         } catch (GitException e) {
-            if (CheckoutErrors.isPendingSubmodule(e)) {
-                control.awaitStopRequest(PENDING_SUBMODULE_BACKOFF);
+            if (CheckoutErrors.hasPendingSettings(e)) {
+                control.awaitStopRequest(PENDING_SETTINGS_BACKOFF);
                 return createReport(BuildResult.CANCELLED, String.valueOf(e.getMessage()));
             } else if (CheckoutErrors.isInvalidTree(e)) {
-                return createReport(BuildResult.FAILED, "cannot check out the tree: " + e.getMessage());
+                return createReport(BuildResult.FAILED, INVALID_TREE_PREFIX + e.getMessage());
             }
             throw e;
         }

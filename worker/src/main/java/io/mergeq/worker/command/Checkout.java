@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +32,16 @@ final class Checkout {
     private static final Logger LOGGER = LoggerFactory.getLogger(Checkout.class);
     private static final Duration GIT_TIMEOUT = Duration.ofMinutes(30);
 
+    private static final String LFS_SETTINGS_FILE = ".lfsconfig";
+
     /** Git starts this filter only for LFS files. It runs in the mirror, which has the remote and stores the downloads. */
     private static final String WORKER_CONFIG = """
             [filter "lfs"]
             required = true
-            process = "cd \\"$MERGEQ_MIRROR\\" && unset GIT_WORK_TREE GIT_CONFIG_GLOBAL GIT_CONFIG_NOSYSTEM && GIT_DIR=. git -c remote.lfsdefault=%s lfs filter-process"
+            process = "cd \\"$MERGEQ_MIRROR\\" && unset GIT_WORK_TREE GIT_CONFIG_GLOBAL GIT_CONFIG_NOSYSTEM && export GIT_DIR=. && \
+            url=$(exec 2>/dev/null; git config lfs.url || for key in remote.origin.lfsurl lfs.url; do \
+            git config --no-includes --blob \\"$MERGEQ_LFS_SETTINGS\\" $key; done | tail -n 1); \
+            git -c remote.lfsdefault=%s ${url:+-c \\"lfs.url=$url\\"} lfs filter-process"
             """.formatted(Mirror.REMOTE);
 
     private static final String BUILD_CONFIG = """
@@ -89,27 +93,34 @@ final class Checkout {
         boolean isClean = startedCleaning.run();
         isComplete = false;
         Files.deleteIfExists(getValidityFile());
-        resetTree(commits.tip(), commits.mainline(), isClean && !rewritesFiles);
-        checkOutSubmodules(commits.tip(), commits.mainline(), Set.of(), listPendingUrls(commits));
+        try {
+            resetTree(commits, isClean && !rewritesFiles);
+        } catch (GitException e) {
+            if (CheckoutErrors.isLfsError(e) && changesFile(commits.mainline(), commits.base(), LFS_SETTINGS_FILE)) {
+                throw new GitException(CheckoutErrors.PENDING_SETTINGS + ": " + LFS_SETTINGS_FILE);
+            }
+            throw e;
+        }
+        checkOutSubmodules(commits.tip(), List.of(commits.mainline()), Set.of(), listPendingUrls(commits));
         FileTrees.recordTimestamp(getTimestampPath());
         Files.writeString(getValidityFile(), formatValidity());
         isComplete = true;
     }
 
-    private void resetTree(String commit, String mainlineCommit, boolean keepsFiles)
-            throws IOException, InterruptedException {
-        if (!keepsFiles || !tryIncrementalReset(commit)) {
+    private void resetTree(BuildCommits commits, boolean keepsFiles) throws IOException, InterruptedException {
+        String commit = commits.tip();
+        if (!keepsFiles || !tryIncrementalReset(commits)) {
             FileTrees.deletePaths(gitDirectory, directory);
             Files.createDirectories(directory);
             createGitDirectory(gitDirectory, commit, WORKER_CONFIG);
-            checkOutCommit(commit);
+            checkOutCommit(commits);
         }
         Path buildGitDirectory = directory.resolve(".git");
         createGitDirectory(buildGitDirectory, commit, BUILD_CONFIG);
         Files.copy(
                 gitDirectory.resolve("index"), buildGitDirectory.resolve("index"), StandardCopyOption.COPY_ATTRIBUTES);
         Files.writeString(
-                buildGitDirectory.resolve("packed-refs"), mirror.getCloneRefs().formatPackedRefs(mainlineCommit));
+                buildGitDirectory.resolve("packed-refs"), mirror.getCloneRefs().formatPackedRefs(commits.base()));
     }
 
     /** Returns the directories outside the working tree that its git commands read. They hold no credentials. */
@@ -148,16 +159,16 @@ final class Checkout {
                 && Files.readString(getValidityFile()).equals(formatValidity());
     }
 
-    /** The git directory names the mirror's path, so it is invalid once the data directory has moved. */
+    /** The git directory holds the mirror's path and the settings, so it is invalid once either has changed. */
     private String formatValidity() throws IOException {
-        return FileTrees.readBootId() + getObjectDirectory();
+        return FileTrees.readBootId() + getObjectDirectory() + WORKER_CONFIG;
     }
 
-    private boolean tryIncrementalReset(String commit) {
+    private boolean tryIncrementalReset(BuildCommits commits) {
         try {
             // Git only warns about a file that it cannot delete.
-            return !changesAttributes(commit)
-                    && !checkOutCommit(commit).errorOutput().contains("unable to");
+            return !changesAttributes(commits.tip())
+                    && !checkOutCommit(commits).errorOutput().contains("unable to");
         } catch (IOException e) {
             LOGGER.warn("Recreating the checkout {}: {}", directory, e.getMessage());
             return false;
@@ -170,45 +181,68 @@ final class Checkout {
                 .anyMatch(path -> ("/" + path).endsWith("/.gitattributes"));
     }
 
-    private GitResult checkOutCommit(String commit) throws IOException {
-        return git.runCommand("checkout", "--quiet", "--force", "--detach", commit);
+    private boolean changesFile(String oldCommit, String newCommit, String path) throws GitException {
+        return !git.runCommand("diff-tree", "--name-only", oldCommit, newCommit, "--", path)
+                .output()
+                .isEmpty();
+    }
+
+    /** Only landed settings choose the LFS server, to which the worker may send its credentials. */
+    private GitResult checkOutCommit(BuildCommits commits) throws IOException {
+        return git.withVariable("MERGEQ_LFS_SETTINGS", commits.mainline() + ":" + LFS_SETTINGS_FILE)
+                .runCommand("checkout", "--quiet", "--force", "--detach", commits.tip());
     }
 
     /**
      * Checks out the submodules of {@code commit} recursively.
      *
-     * @param landedCommit the commit of this repository that the mainline has, if any
+     * @param landedCommits the commits of this repository that the mainline has, at any path
      * @param inheritedUrls the URLs that the landed commits of the enclosing repositories list
      * @param pendingUrls the URLs that the mainline will list if the build's assumptions come true
      */
     private void checkOutSubmodules(
-            String commit, @Nullable String landedCommit, Set<String> inheritedUrls, Set<String> pendingUrls)
+            String commit, List<String> landedCommits, Set<String> inheritedUrls, Set<String> pendingUrls)
             throws IOException, InterruptedException {
         submoduleCheckouts.clear();
         List<Submodule> submodules = Submodule.listSubmodules(git, commit);
         Set<String> landedUrls = new HashSet<>(inheritedUrls);
-        Map<String, String> landedCommitsByPath = new HashMap<>();
-        if (!submodules.isEmpty() && landedCommit != null && mirror.containsCommits(List.of(landedCommit))) {
-            landedUrls.addAll(readUrls(landedCommit));
-            Submodule.listSubmodules(git, landedCommit)
-                    .forEach(landed -> landedCommitsByPath.put(landed.path(), landed.commit()));
+        List<Submodule> landedSubmodules = new ArrayList<>();
+        for (String landedCommit : landedCommits) {
+            if (!submodules.isEmpty() && mirror.containsCommits(List.of(landedCommit))) {
+                landedUrls.addAll(readUrls(landedCommit));
+                landedSubmodules.addAll(Submodule.listSubmodules(git, landedCommit));
+            }
         }
         for (Submodule submodule : submodules) {
             if (submodule.url() != null) {
-                Set<String> resolvedUrls = mirror.getSubmodules().resolveUrls(List.of(submodule.url()));
+                Set<String> resolvedUrls = resolveUrl(submodule);
                 if (!landedUrls.containsAll(resolvedUrls) && pendingUrls.containsAll(resolvedUrls)) {
-                    throw new GitException(CheckoutErrors.PENDING_SUBMODULE + ": " + submodule.url());
+                    throw new GitException(
+                            CheckoutErrors.PENDING_SETTINGS + ": the entry of the submodule " + submodule.url());
                 }
                 Checkout checkout = new Checkout(
                         directory.resolve(submodule.path()),
                         gitDirectory.resolve("submodule-" + submoduleCheckouts.size()),
                         mirror.getSubmodules().fetchCommit(submodule.url(), submodule.commit(), landedUrls));
-                checkout.resetTree(submodule.commit(), submodule.commit(), false);
+                checkout.resetTree(new BuildCommits(submodule.commit(), submodule.commit(), submodule.commit()), false);
                 checkout.checkOutSubmodules(
-                        submodule.commit(), landedCommitsByPath.get(submodule.path()), landedUrls, pendingUrls);
+                        submodule.commit(),
+                        landedSubmodules.stream()
+                                .filter(landed -> landed.path().equals(submodule.path())
+                                        || resolveUrl(landed).equals(resolvedUrls))
+                                .map(Submodule::commit)
+                                .toList(),
+                        landedUrls,
+                        pendingUrls);
                 submoduleCheckouts.add(checkout);
             }
         }
+    }
+
+    /** Returns no URL if {@code submodule} has none, or an invalid one. */
+    private Set<String> resolveUrl(Submodule submodule) {
+        return mirror.getSubmodules()
+                .resolveUrls(Stream.ofNullable(submodule.url()).toList());
     }
 
     private Set<String> listPendingUrls(BuildCommits commits) throws GitException {

@@ -6,8 +6,8 @@ import java.util.regex.Pattern;
 
 /** Classifies the errors of a checkout by their messages, because git has one exit status for all. */
 final class CheckoutErrors {
-    /** Starts the message for a submodule whose URL only the changes ahead of the build's head list. */
-    static final String PENDING_SUBMODULE = "waiting for the entry of a submodule to land";
+    /** Starts the message for a URL of a submodule or of Git LFS that only the changes ahead of the build's head have. */
+    static final String PENDING_SETTINGS = "waiting for an earlier change to land";
 
     /** Git LFS prints an object's status from the server in brackets. The text beside it differs between servers. */
     private static final Pattern INVALID_TREE = Pattern.compile("error: invalid path|File name too long|"
@@ -30,7 +30,11 @@ final class CheckoutErrors {
                 && REMOTE_ERROR.matcher(String.valueOf(error.getMessage())).find();
     }
 
-    static boolean isPendingSubmodule(GitException error) {
-        return String.valueOf(error.getMessage()).startsWith(PENDING_SUBMODULE);
+    static boolean isLfsError(GitException error) {
+        return String.valueOf(error.getMessage()).contains("Smudge error: ");
+    }
+
+    static boolean hasPendingSettings(GitException error) {
+        return String.valueOf(error.getMessage()).startsWith(PENDING_SETTINGS);
     }
 }

@@ -133,13 +133,14 @@ class CheckoutContentTest {
     }
 
     @Test
-    void buildsAllTargetsIfHeadModifiesOtherPathsThanAtSubmission() throws IOException {
+    void buildsOnlyItsTargetsIfHeadModifiesOtherPathsThanAtSubmission() throws IOException {
         GitChange change = remote.createBranch("a", Map.of("a", "1", "b", "2"));
         try (ExecutorFixture fixture = createFixture("head -1 \"$MERGEQ_TARGETS_FILE\"")) {
             assertThat(runBuild(fixture, change.withSubmission(ModifiedPaths.computeDigest(List.of("a", "b")), "", "")))
                     .endsWith("\n//a:b\nmergeq: passed\n");
             assertThat(runBuild(fixture, change.withSubmission(ModifiedPaths.computeDigest(List.of("a")), "", "")))
-                    .endsWith("\n*\nmergeq: passed\n");
+                    .contains("modify other paths")
+                    .endsWith("\n//a:b\nmergeq: passed\n");
         }
     }
 
@@ -185,9 +186,31 @@ class CheckoutContentTest {
                     .contains("mergeq: failed", "does not list")
                     .doesNotContain("private");
             assertThat(runBuild(fixture, entry, change))
-                    .contains("mergeq: cancelled", "waiting for the entry")
+                    .contains("mergeq: cancelled", "the entry of the submodule")
                     .doesNotContain("private");
         }
+    }
+
+    @Test
+    void movedSubmoduleKeepsItsNestedSubmodule() throws IOException {
+        TestRemote library = new TestRemote(directory.resolve("library"));
+        TestRemote inner = new TestRemote(directory.resolve("library/inner"));
+        landSubmodule(library, inner.pushToMainline(Map.of("file", "inner\n")), "inner/remote.git");
+        landSubmodule(remote, library.resolveRevision("main"), "library/remote.git");
+        String base = remote.checkOutRevision("main");
+        remote.getCloneGit().runCommand("mv", "lib", "moved");
+        GitChange change = new GitChange("move", remote.commitAndPush("move", "Move the submodule"), List.of(base));
+        try (ExecutorFixture fixture = createFixture("cat moved/lib/file")) {
+            assertThat(runBuild(fixture, change)).endsWith("\ninner\nmergeq: passed\n");
+        }
+    }
+
+    private static void landSubmodule(TestRemote parent, String commit, String siblingPath) throws IOException {
+        parent.checkOutRevision("main");
+        parent.writeFiles(Map.of(".gitmodules", "[submodule \"lib\"]\npath = lib\nurl = ../" + siblingPath + "\n"));
+        Files.createDirectories(parent.getCloneDirectory().resolve("lib"));
+        parent.getCloneGit().runCommand("update-index", "--add", "--cacheinfo", "160000," + commit + ",lib");
+        parent.commitAndPush("main", "Add a submodule");
     }
 
     @Test
@@ -260,13 +283,14 @@ class CheckoutContentTest {
     }
 
     @Test
-    void baseCommitHasTheAssumedChangesButNotTheHead() throws IOException {
-        try (ExecutorFixture fixture = createFixture("git show \"$MERGEQ_BASE_COMMIT:script\"")) {
+    void mainlineCommitHasTheAssumedChangesButNotTheHead() throws IOException {
+        try (ExecutorFixture fixture =
+                createFixture("git show \"$MERGEQ_MAINLINE_COMMIT:script\"; git diff --name-only origin/main")) {
             assertThat(runBuild(
                             fixture,
                             remote.createBranch("a", Map.of("script", "assumed\n")),
                             remote.createBranch("b", Map.of("b", "1"))))
-                    .endsWith("\nassumed\nmergeq: passed\n");
+                    .endsWith("\nassumed\nb\nmergeq: passed\n");
         }
     }
 
@@ -350,6 +374,32 @@ class CheckoutContentTest {
             assertThat(runBuild(
                             fixture, remote.createBranch("b", Map.of("a.bin", pointer.replace(hash, "1".repeat(64))))))
                     .contains("mergeq: failed: cannot check out the tree");
+        }
+    }
+
+    @Test
+    void fetchesLfsFilesFromTheServerThatTheMainlineNames() throws IOException {
+        assumeTrue(
+                remote.getRemoteGit()
+                                .runUnchecked("", List.of("lfs", "version"))
+                                .exitStatus()
+                        == 0,
+                "git-lfs is not installed");
+        String hash = Hashing.sha256().hashString("x\n", UTF_8).toString();
+        String storeUrl = new TestRemote(directory.resolve("store")).getUrl();
+        Path store = Path.of(storeUrl, "lfs/objects", hash.substring(0, 2), hash.substring(2, 4));
+        Files.writeString(Files.createDirectories(store).resolve(hash), "x\n");
+        Map<String, String> settings = Map.of(".lfsconfig", "[lfs]\nurl = file://" + storeUrl + "\n");
+        remote.pushToMainline(Map.of(".gitattributes", "*.bin filter=lfs -text\n"));
+        GitChange server = remote.createBranch("server", settings);
+        GitChange file = remote.createBranch(
+                "file",
+                Map.of("a.bin", "version https://git-lfs.github.com/spec/v1\noid sha256:" + hash + "\nsize 2\n"));
+        try (ExecutorFixture fixture = createFixture("cat a.bin")) {
+            assertThat(runBuild(fixture, server, file)).contains("mergeq: cancelled: waiting for an earlier change");
+
+            remote.pushToMainline(settings);
+            assertThat(runBuild(fixture, file)).endsWith("\nx\nmergeq: passed\n");
         }
     }
 

@@ -9,6 +9,7 @@ import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.GitChange;
 import io.mergeq.loop.ThreadEventLoop;
@@ -25,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A command executor with two slots on a real event loop. */
 final class ExecutorFixture implements AutoCloseable {
@@ -77,12 +79,16 @@ final class ExecutorFixture implements AutoCloseable {
     }
 
     StartedBuild startBuild(BuildKind kind, String mainlineCommit, GitChange... changes) {
+        return startJob(null, kind, mainlineCommit, changes);
+    }
+
+    StartedBuild startJob(@Nullable RequiredJob job, BuildKind kind, String mainlineCommit, GitChange... changes) {
         BuildId id = new BuildId(nextBuildId++);
         List<BuildRequest.TreeChange> tree = Stream.of(changes)
                 .map(change -> new BuildRequest.TreeChange(new ChangeId(change.branch()), change.toPayload()))
                 .toList();
-        BuildRequest request =
-                new BuildRequest(id, kind, 0, List.of("//a:b", "//目标 c"), tree, Set.of(), mainlineCommit);
+        BuildRequest request = new BuildRequest(
+                id, kind, 0, List.of("//a:b", "//目标 c"), tree, Set.of(), mainlineCommit, List.of(), 0, job);
         CompletableFuture<BuildReport> report = new CompletableFuture<>();
         return new StartedBuild(
                 id, executor.startBuild(request, loop.getNowMs() + LONG_DURATION.toMillis(), report::complete), report);

@@ -1,0 +1,37 @@
+package io.mergeq.worker.command;
+
+import io.mergeq.config.ConfigException;
+import io.mergeq.core.ledger.RequiredJob;
+import io.mergeq.git.Git;
+import io.mergeq.git.GitException;
+import io.mergeq.git.landing.JobFile;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A change that replaces or removes a required job, and edits no other file. If that job also fails without the change, its
+ * failure says nothing about the change, and would keep the job's repair from landing.
+ *
+ * @param command the job's new command, unless the job is removed or moves to other workers
+ */
+record JobRepair(Optional<String> command) {
+    /** Returns the repair of {@code job} that the head of {@code commits} makes, if it is one. */
+    static Optional<JobRepair> findRepair(Git git, BuildCommits commits, RequiredJob job) throws GitException {
+        List<String> paths = git.runCommand("diff-tree", "-r", "-z", "--name-only", commits.base(), commits.tip(), "--")
+                .splitFields();
+        if (!paths.equals(List.of(JobFile.PATH))) {
+            return Optional.empty();
+        }
+        Optional<String> command;
+        try {
+            command = JobFile.loadJobs(git, commits.tip(), pattern -> true).stream()
+                    .filter(edited ->
+                            edited.name().equals(job.name()) && edited.labels().equals(job.labels()))
+                    .map(RequiredJob::command)
+                    .findFirst();
+        } catch (ConfigException e) {
+            return Optional.empty();
+        }
+        return command.equals(Optional.of(job.command())) ? Optional.empty() : Optional.of(new JobRepair(command));
+    }
+}

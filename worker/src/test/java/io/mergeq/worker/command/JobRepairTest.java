@@ -1,0 +1,58 @@
+package io.mergeq.worker.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.config.BuildConfig;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.RequiredJob;
+import io.mergeq.git.GitChange;
+import io.mergeq.git.landing.JobFile;
+import io.mergeq.git.testing.RequiresSandbox;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@RequiresSandbox
+class JobRepairTest {
+    @ParameterizedTest
+    @CsvSource({
+        "false, test, true, old, PASSED",
+        "false, renamed, true, old, PASSED",
+        "false, test, exit 2, old, FAILED",
+        "false, test, true, edited, FAILED",
+        "git diff --quiet origin/main, test, true, old, FAILED"
+    })
+    void passesOnlyAPureRepairOfAJobThatFailsWithoutIt(
+            String oldCommand,
+            String newName,
+            String newCommand,
+            String otherContent,
+            BuildResult expectedResult,
+            @TempDir Path directory)
+            throws IOException {
+        TestRemote remote = new TestRemote(directory);
+        remote.pushToMainline(Map.of(JobFile.PATH, formatJobs("test", oldCommand), "other", "old"));
+        GitChange change = remote.createBranch(
+                "fix", Map.of(JobFile.PATH, formatJobs(newName, newCommand), "other", otherContent));
+        RequiredJob job = new RequiredJob("test", oldCommand, List.of(), List.of());
+        BuildConfig config = new BuildConfig(remote.getUrl(), "true", ExecutorFixture.LONG_DURATION);
+
+        try (ExecutorFixture fixture = new ExecutorFixture(directory.resolve("worker"), config, Duration.ZERO)) {
+            assertThat(fixture.startJob(job, BuildKind.SPECULATIVE, remote.resolveRevision("main"), change)
+                            .awaitReport()
+                            .result())
+                    .isEqualTo(expectedResult);
+        }
+    }
+
+    private static String formatJobs(String name, String command) {
+        return "{format: mergeq-jobs/1, jobs: [{name: %s, command: '%s'}]}".formatted(name, command);
+    }
+}
