@@ -73,7 +73,8 @@ public final class Replay {
                             eventWriter.writeLine(entry.toJson());
                         }
                     });
-            ReplayLog log = new ReplayLog(workload, idPrefix, queue.budget(), converter::addEntry);
+            ReplayLog log =
+                    new ReplayLog(workload, idPrefix, queue.budget(), converter::addEntry, checker::addPartialPath);
             Future<SubmitTimings> requests = executor.submit(() -> schedule.sendRequests(client, history, clock));
             followEvents(queue.eventCursor(), log, history, requests);
             SubmitTimings timings = awaitRequests(requests);

@@ -5,8 +5,10 @@ import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.simulator.workload.Workload;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -18,12 +20,24 @@ final class ReplayLog {
     private final Map<String, String> workloadIdsByClusterId = new HashMap<>();
     private final Set<String> workloadTargets = new HashSet<>();
     private final Consumer<LogEntry> output;
+    private final Consumer<String> partialPaths;
+
+    /** The changes of all clients that have entered the queue during the replay, in queue order. */
+    private final Set<String> queuedIds = new LinkedHashSet<>();
+
     private final Set<String> finalChanges = new HashSet<>();
     private final Set<String> chargedBuilds = new HashSet<>();
     private int acceptedCount;
     private int landedCount;
 
-    ReplayLog(Workload workload, String idPrefix, int clusterBudget, Consumer<LogEntry> output) {
+    /** {@code partialPaths} receives the id of each build whose assumptions about other clients' changes are omitted. */
+    ReplayLog(
+            Workload workload,
+            String idPrefix,
+            int clusterBudget,
+            Consumer<LogEntry> output,
+            Consumer<String> partialPaths) {
+        this.partialPaths = partialPaths;
         this.output = output;
         workload.changes().forEach(change -> workloadTargets.addAll(change.targets()));
         workload.changes().forEach(change -> workloadIdsByClusterId.put(idPrefix + change.id(), change.id()));
@@ -35,6 +49,7 @@ final class ReplayLog {
     /** Adds {@code entry} unless it is about another client's change. A verdict is also passed to {@code onVerdict}. */
     void addEntry(LogEntry entry, Consumer<LogEntry> onVerdict) {
         LogEvent event = entry.event();
+        updateOrder(event);
         String changeId = event.findChangeId();
         if (changeId != null && !workloadIdsByClusterId.containsKey(changeId) && !isOwnCheck(event)) {
             return;
@@ -43,6 +58,10 @@ final class ReplayLog {
             acceptedCount++;
         } else if (event instanceof LogEvent.BuildFunded funded) {
             chargedBuilds.add(funded.build());
+            if (!workloadIdsByClusterId.keySet().containsAll(funded.assumesLanded())
+                    || !workloadIdsByClusterId.keySet().containsAll(funded.assumesNotLanded())) {
+                partialPaths.accept(funded.build());
+            }
             event = new LogEvent.BuildFunded(
                     funded.build(),
                     funded.head(),
@@ -52,11 +71,18 @@ final class ReplayLog {
                     funded.session(),
                     funded.worker(),
                     funded.targets());
+        } else if (event instanceof LogEvent.ChangeMoved moved) {
+            event = new LogEvent.ChangeMoved(
+                    moved.change(),
+                    queuedIds.stream()
+                            .dropWhile(id -> !id.equals(moved.change()))
+                            .skip(1)
+                            .filter(workloadIdsByClusterId::containsKey)
+                            .findFirst()
+                            .orElse(null));
         } else if (event instanceof LogEvent.BuildFinished finished) {
             chargedBuilds.remove(finished.build());
-        } else if (event instanceof LogEvent.ChangeLanded
-                || event instanceof LogEvent.ChangeFailed
-                || event instanceof LogEvent.ChangeCancelled) {
+        } else if (isVerdict(event)) {
             finalChanges.add(changeId);
             landedCount += event instanceof LogEvent.ChangeLanded ? 1 : 0;
             onVerdict.accept(entry);
@@ -91,6 +117,28 @@ final class ReplayLog {
                                 && funded.targets() != null
                                 && workloadTargets.containsAll(funded.targets())
                         : chargedBuilds.contains(build.build()));
+    }
+
+    private void updateOrder(LogEvent event) {
+        if (event instanceof LogEvent.ChangeAccepted || event instanceof LogEvent.ChangeReleased) {
+            queuedIds.add(event.findChangeId());
+        } else if (event instanceof LogEvent.ChangeMoved moved) {
+            List<String> order = new ArrayList<>(queuedIds);
+            order.remove(moved.change());
+            // An unknown successor was queued before the replay began.
+            order.add(
+                    moved.before() == null ? order.size() : Math.max(0, order.indexOf(moved.before())), moved.change());
+            queuedIds.clear();
+            queuedIds.addAll(order);
+        } else if (event instanceof LogEvent.ChangeHeld || isVerdict(event)) {
+            queuedIds.remove(event.findChangeId());
+        }
+    }
+
+    private static boolean isVerdict(LogEvent event) {
+        return event instanceof LogEvent.ChangeLanded
+                || event instanceof LogEvent.ChangeFailed
+                || event instanceof LogEvent.ChangeCancelled;
     }
 
     private List<String> selectOwnIds(List<String> ids) {

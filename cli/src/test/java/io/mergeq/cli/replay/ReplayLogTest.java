@@ -9,6 +9,7 @@ import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
 import io.mergeq.simulator.workload.WorkloadHeader;
+import io.mergeq.verification.log.HistoryChecker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,7 +27,7 @@ class ReplayLogTest {
         List<LogEntry> converted = new ArrayList<>();
         WorkloadTimeConverter converter =
                 new WorkloadTimeConverter(100, new SubmitTimings(1000, TIMINGS)::estimateClusterStartS, converted::add);
-        ReplayLog log = new ReplayLog(WORKLOAD, "run-", 20, converter::addEntry);
+        ReplayLog log = new ReplayLog(WORKLOAD, "run-", 20, converter::addEntry, build -> {});
         List<LogEntry> verdicts = new ArrayList<>();
         Stream.of(
                         new LogEntry(1001, new LogEvent.ChangeAccepted("run-a", null, null, null, null)),
@@ -54,6 +55,26 @@ class ReplayLogTest {
                                 new LogEvent.BuildFunded("b1", "a", "speculative", List.of(), List.of(), null, null)),
                         new LogEntry(400, new LogEvent.ChangeCancelled("a", null)),
                         new LogEntry(500, new LogEvent.BuildFinished("b1", "a", "cancelled", null, null, null)));
+    }
+
+    @Test
+    void pathsThatDifferOnlyInAnotherClientsChangeAreNoDuplicates() {
+        HistoryChecker checker = HistoryChecker.forReplay(WORKLOAD, 1);
+        ReplayLog log = new ReplayLog(WORKLOAD, "", 20, checker::checkEntry, checker::addPartialPath);
+        Stream.of(
+                        new LogEvent.ChangeAccepted("a", null, null, null, null),
+                        new LogEvent.BuildFunded("b1", "a", "speculative", List.of(), List.of(), null, null),
+                        new LogEvent.ChangeAccepted("urgent", null, null, null, null),
+                        new LogEvent.ChangeMoved("urgent", "a"),
+                        new LogEvent.BuildFunded("b2", "a", "speculative", List.of("urgent"), List.of(), null, null),
+                        new LogEvent.ChangeMoved("a", "urgent"))
+                .forEach(event -> log.addEntry(new LogEntry(100, event), verdict -> {}));
+        assertThat(checker.getReport().violation()).isNull();
+
+        log.addEntry(
+                new LogEntry(100, new LogEvent.BuildFunded("b3", "a", "speculative", List.of(), List.of(), null, null)),
+                verdict -> {});
+        assertThat(checker.getReport().violation().message()).isEqualTo("build b3 duplicates b1");
     }
 
     @Test

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.testing.CommandResult;
 import io.mergeq.cli.testing.InProcessCommands;
+import io.mergeq.verification.cluster.CheckResult;
+import io.mergeq.verification.cluster.EventSource;
+import io.mergeq.verification.cluster.RecordFiles;
+import io.mergeq.verification.cluster.RunRecords;
 import io.mergeq.verification.cluster.Verification;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -144,6 +148,23 @@ class VerifyCommandTest {
         RecordScript.writeRecords(VALID_RUN.replaceAll("10 w2 .*", lastRecord), directory);
 
         assertThat(listChecks(runVerify(), "holds")).contains("P3 workers");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"25, VIOLATED", "8, HOLDS"})
+    void countsBuildOfBusyClusterUntilTheLastRecordOfItsWorker(int lastRecordS, CheckResult.Status expectedStatus)
+            throws IOException {
+        RecordScript.writeRecords(VALID_RUN.replaceAll("10 w2 .*", lastRecordS + " w2 lease_extended"), directory);
+        RecordFiles files = RecordFiles.findFiles(List.of(directory));
+        EventSource busyLog =
+                consumer -> !EventSource.fromFile(files.eventLogs.get(0)).readEntries(consumer);
+
+        assertThat(Verification.checkRecords(RunRecords.readRecords(files, busyLog), Verification.DEFAULT_TOLERANCE_MS)
+                        .checks())
+                .filteredOn(
+                        check -> check.promise().equals("P3") && check.source().equals("workers"))
+                .extracting(CheckResult::status)
+                .containsExactly(expectedStatus);
     }
 
     @Test

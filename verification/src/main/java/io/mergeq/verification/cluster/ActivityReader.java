@@ -46,6 +46,7 @@ public final class ActivityReader {
     private final Map<String, Long> leaseDeadlinesMs = new HashMap<>();
     private final Set<String> workerNames = new HashSet<>();
     private long nextSequence;
+    private long lastLineMs;
     private long lastGapMs = Long.MIN_VALUE;
 
     /** Reads {@code files}, which must be ordered from oldest to newest. */
@@ -71,6 +72,7 @@ public final class ActivityReader {
     }
 
     private void addLine(Line line) {
+        lastLineMs = line.timeMs();
         if (line.type().equals("worker_started")) {
             workerNames.add(requirePresent("worker", line.worker()));
             closeAllRuns(line.timeMs());
@@ -96,7 +98,8 @@ public final class ActivityReader {
                             line.timeMs(),
                             Long.MAX_VALUE,
                             null,
-                            false));
+                            false,
+                            0));
         } else if (line.type().equals("build_stopped")) {
             closeRun(requirePresent("build", line.build()), line.timeMs(), requirePresent("result", line.result()));
         }
@@ -118,7 +121,8 @@ public final class ActivityReader {
                     run.startMs(),
                     endMs,
                     result,
-                    result != null || lastGapMs < run.startMs()));
+                    result != null || lastGapMs < run.startMs(),
+                    lastLineMs));
         }
     }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param endMs the earliest of the recorded stop, the session's last lease deadline and the worker's next start
  * @param result null if the worker recorded no stop
  * @param isEndKnown false if records that could hold the stop are missing
+ * @param recordedUntilMs the time of the worker's last record. A busy cluster may have stopped the build since
  */
 public record BuildRun(
         String build,
@@ -19,4 +20,5 @@ public record BuildRun(
         long startMs,
         long endMs,
         @Nullable String result,
-        boolean isEndKnown) {}
+        boolean isEndKnown,
+        long recordedUntilMs) {}

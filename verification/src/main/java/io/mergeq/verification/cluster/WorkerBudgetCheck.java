@@ -19,15 +19,15 @@ record WorkerBudgetCheck(WorkerRuns runs) {
      * bounds their number, and none of them may have been released before it.
      */
     String checkBudget() {
-        PriorityQueue<FundedRun> running = new PriorityQueue<>(
-                Comparator.comparingLong(funded -> funded.run().endMs()));
+        PriorityQueue<FundedRun> running =
+                new PriorityQueue<>(Comparator.comparingLong(funded -> runs.getEndMs(funded.run())));
         TreeMultiset<BuildEvents> byFunding =
                 TreeMultiset.create(Comparator.comparingLong(build -> build.fundedCursor));
         TreeMultiset<BuildEvents> byRelease =
                 TreeMultiset.create(Comparator.comparingLong(build -> build.releasedCursor));
         int maxRunningCount = 0;
         for (FundedRun started : runs.getFundedRuns()) {
-            if (!runs.isEndKnown(started.run())) {
+            if (!started.run().isEndKnown()) {
                 continue;
             }
             running.add(started);

@@ -57,12 +57,12 @@ final class WorkerRuns {
     }
 
     boolean isRunningAt(BuildRun run, long timeMs) {
-        return isEndKnown(run) && run.endMs() > timeMs + toleranceMs;
+        return run.isEndKnown() && getEndMs(run) > timeMs + toleranceMs;
     }
 
-    /** The logs of a busy cluster's workers are read at different times, so a stop may just not have been read. */
-    boolean isEndKnown(BuildRun run) {
-        return run.isEndKnown() && (records.hasEnded() || run.result() != null);
+    /** The logs of a busy cluster's workers are read at different times, so a run counts only until its worker's last record. */
+    long getEndMs(BuildRun run) {
+        return records.hasEnded() ? run.endMs() : Math.min(run.endMs(), run.recordedUntilMs());
     }
 
     boolean isWorkerRecorded(BuildEvents build) {

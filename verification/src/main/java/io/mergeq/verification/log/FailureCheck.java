@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /** Checks that each failed change has evidence against it, and fewer matching passes than it needs. */
 final class FailureCheck implements PromiseCheck {
-    /** The failures that git reports at submission, at the end of a hold, or once the dependencies are final. */
+    /** The failures that git reports at submission, or once the dependencies are final. */
     private static final Set<String> GIT_REASONS =
             Set.of("merge_conflict", "empty_diff", "push_rejected", "invalid_target_graph", "invalid_job_file");
 
@@ -31,7 +31,8 @@ final class FailureCheck implements PromiseCheck {
         }
         if (GIT_REASONS.contains(reason)) {
             requireTrue(
-                    change.fundedBuildCount == change.releasedBuildCount
+                    change.fundedBuildCount == 0
+                            || (reason.equals("merge_conflict") && endsRewriteConflict(change))
                             || state.findPendingDependencies(change).isEmpty(),
                     "change %s fails with %s before its dependencies are final",
                     change,
@@ -60,6 +61,11 @@ final class FailureCheck implements PromiseCheck {
                         < change.requiredPassCount,
                 "change %s fails despite a passed build whose assumptions hold",
                 change);
+    }
+
+    /** A change that no longer merges after a force-push is released and failed in one transition. */
+    private boolean endsRewriteConflict(LoggedChange change) {
+        return change.rewriteConflictEndedAtS != null && change.rewriteConflictEndedAtS == state.nowS;
     }
 
     private static boolean isMatchingFailure(LoggedBuild build) {

@@ -70,6 +70,11 @@ public final class HistoryChecker {
         return finishCheck();
     }
 
+    /** Declares, before its funding, that the log omits assumptions of {@code buildId}, in which it may differ from another build. */
+    public void addPartialPath(String buildId) {
+        state.partialPathIds.add(buildId);
+    }
+
     public void checkEntry(LogEntry entry) {
         eventCount++;
         state.nowS = entry.timeS();
@@ -116,6 +121,7 @@ public final class HistoryChecker {
                         LogEvent.ChangeCancelled.class,
                         cancelled -> resolveChange(cancelled.change(), FinalState.CANCELLED, (check, change) -> {}))
                 .addHandler(LogEvent.ChangeHeld.class, held -> {
+                    state.getChange(held.change()).holdReason = held.reason();
                     if (state.heldChangeIds.add(held.change())) {
                         resolveChange(held.change(), FinalState.CANCELLED, (check, change) -> {});
                     }
@@ -171,8 +177,8 @@ public final class HistoryChecker {
     }
 
     private void fundBuild(LogEvent.BuildFunded event) {
-        LoggedChange head = state.getChange(event.head());
         BuildKind kind = BuildKind.valueOf(event.kind().toUpperCase(Locale.ROOT));
+        LoggedChange head = kind == BuildKind.MAINLINE_CHECK ? state.mainline : state.getChange(event.head());
         Set<LoggedChange> included =
                 event.assumesLanded().stream().map(state::getChange).collect(Collectors.toSet());
         Stream<LoggedChange> excluded = kind == BuildKind.PROBE

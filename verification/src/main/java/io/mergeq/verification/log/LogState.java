@@ -8,6 +8,7 @@ import io.mergeq.core.queue.FinalState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +29,9 @@ final class LogState {
     /** A held change counts as cancelled, and its release adds a new change with the same id. */
     final Set<String> heldChangeIds = new LinkedHashSet<>();
 
+    /** The builds whose assumptions about other clients' changes the log omits. */
+    final Set<String> partialPathIds = new HashSet<>();
+
     final LoggedJobs jobs = new LoggedJobs();
 
     double nowS;
@@ -35,8 +39,8 @@ final class LogState {
 
     private final Map<String, Set<LoggedChange>> pendingByTarget = new HashMap<>();
 
-    /** The head of every check of the mainline. */
-    private final LoggedChange mainline = new LoggedChange(ChangeId.MAINLINE.value(), List.of(), null);
+    /** The head of every check of the mainline. A change may have the same id. */
+    final LoggedChange mainline = new LoggedChange(ChangeId.MAINLINE.value(), List.of(), null);
 
     private long nextRank;
 
@@ -46,7 +50,7 @@ final class LogState {
 
     /** Returns a change that is known to be accepted. */
     LoggedChange getChange(String id) {
-        return id.equals(mainline.id) ? mainline : Objects.requireNonNull(changes.get(id));
+        return Objects.requireNonNull(changes.getOrDefault(id, id.equals(mainline.id) ? mainline : null));
     }
 
     /** Returns a build that is known to hold a slot. */
@@ -104,7 +108,7 @@ final class LogState {
         LoggedChange held = getChange(id);
         LoggedChange released = new LoggedChange(id, targets, held.parent == null ? null : getChange(held.parent.id));
         released.fundedBuildCount = held.fundedBuildCount;
-        released.releasedBuildCount = held.fundedBuildCount;
+        released.rewriteConflictEndedAtS = "rewrite_conflict".equals(held.holdReason) ? nowS : null;
         released.requiredPassCount = held.requiredPassCount;
         heldChangeIds.remove(id);
         addChange(released);
@@ -163,6 +167,7 @@ final class LogState {
         build.result = result;
         build.failedTargets = failedTargets;
         chargedBuilds.remove(build.id);
+        partialPathIds.remove(build.id);
         chargedSlotCount -= build.jobs.isEmpty() ? 1 : 0;
         build.head.runningBuilds.remove(build);
         if (build.head.isPending()

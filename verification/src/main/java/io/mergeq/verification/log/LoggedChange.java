@@ -26,8 +26,13 @@ final class LoggedChange {
 
     int fundedBuildCount;
 
-    /** The {@link #fundedBuildCount} at the latest release. */
-    int releasedBuildCount;
+    /** The reason of the latest hold. */
+    @Nullable
+    String holdReason;
+
+    /** When the change was released, if it was held as {@code rewrite_conflict}. */
+    @Nullable
+    Double rewriteConflictEndedAtS;
 
     int invalidatedBuildCount;
     int requiredPassCount = 1;

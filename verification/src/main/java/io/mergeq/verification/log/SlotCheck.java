@@ -51,6 +51,7 @@ final class SlotCheck implements PromiseCheck {
     public void onBuildFunded(LoggedBuild build) {
         List<LoggedBuild> others = build.head.runningBuilds.stream()
                 .filter(other -> other.kind == build.kind && haveSamePath(build, other))
+                .filter(other -> !state.partialPathIds.contains(build.id) && !state.partialPathIds.contains(other.id))
                 .toList();
         requireTrue(
                 build.kind == BuildKind.MAINLINE_CHECK
