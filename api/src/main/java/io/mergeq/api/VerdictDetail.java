@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param build the build that decided the outcome
  * @param mainlineIndex the number of changes that landed before this one
  * @param commit the change's commit on the mainline
- * @param conflictsWith the change that this one fails together with
+ * @param conflictsWith the change that this one probably fails together with. It is an estimate
  * @param conflictCandidates up to 5 changes that this one may fail together with, most likely first
  * @param actor the principal that cancelled the change
  */
@@ -38,7 +38,7 @@ public record VerdictDetail(
     /** Returns {@code message}, followed by the changes that are involved in a conflict. */
     public String describeOutcome() {
         if (conflictsWith != null) {
-            return message + " (conflicts with " + conflictsWith + ")";
+            return message + " (probably conflicts with " + conflictsWith + ")";
         }
         return conflictCandidates == null
                 ? message

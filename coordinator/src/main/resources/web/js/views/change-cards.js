@@ -36,7 +36,7 @@ export function createDetailCard(change) {
         : createInlineList(change.targets, createTargetLink),
       "Deciding build": verdict?.build,
       "Failed target": verdict?.target,
-      "Conflicts with": verdict?.conflicts_with && createChangeLink(verdict.conflicts_with),
+      "Probably conflicts with": verdict?.conflicts_with && createChangeLink(verdict.conflicts_with),
       "May conflict with":
         verdict?.conflict_candidates && createInlineList(verdict.conflict_candidates, createChangeLink),
       Commit: verdict?.commit,

@@ -58,7 +58,7 @@ public final class ExplainCommand implements Callable<Integer> {
         } else if (verdict.reason() != null) {
             addOptionalRow(fields, "Failed build", verdict.build());
             addOptionalRow(fields, "Failed target", verdict.target());
-            addOptionalRow(fields, "Conflicts with", verdict.conflictsWith());
+            addOptionalRow(fields, "Probably conflicts with", verdict.conflictsWith());
             if (verdict.conflictCandidates() != null) {
                 fields.addRow("May conflict with", String.join(", ", verdict.conflictCandidates()));
             }

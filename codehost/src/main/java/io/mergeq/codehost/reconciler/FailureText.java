@@ -97,7 +97,7 @@ record FailureText(CodeHost host, PullRequestQueue queue, String commit, Verdict
     private Optional<String> describeConflict() {
         ChangeId other = verdict.conflictsWith();
         if (other != null) {
-            return Optional.of("conflicts with " + formatReference(other));
+            return Optional.of("probably conflicts with " + formatReference(other));
         }
         return Optional.of(verdict.conflictCandidates())
                 .filter(ids -> !ids.isEmpty())

@@ -77,9 +77,12 @@ class ReportingTest {
     @Test
     void failureCommentNamesTheConflictingPullRequestAndTheFailingLines() {
         assertThat(failWithConflict())
-                .contains("It conflicts with #2.", "\n\n    src/a.c:7: error: @all see https://ci.internal:8080/x\n")
+                .contains(
+                        "It probably conflicts with #2.",
+                        "\n\n    src/a.c:7: error: @all see https://ci.internal:8080/x\n")
                 .doesNotContain("compiling");
-        assertThat(pullRequest.status.description()).isEqualTo("Failed: it conflicts with #2; build b3 failed");
+        assertThat(pullRequest.status.description())
+                .isEqualTo("Failed: it probably conflicts with #2; build b3 failed");
     }
 
     @Test
