@@ -7,6 +7,6 @@ Found by a model, as a tester.
 | `HEAD` | It has the status of `GET`, or 405 on the routes that stream or block |
 | A field or query parameter on a route without any | Status 400. `ApiRouter.addPost` checks the parameters of every route |
 | A filter of the greatest length | Headers may have 64 KiB |
-| The id `(mainline)` | Still refused with status 400, and now documented. Stored commands and published events use that text for checks, so accepting it would make them ambiguous |
+| The id `(mainline)` | Accepted under rules version 4. Checks keep that text as their head, so the planner and the checker now recognize a check by its kind |
 
-Tests: `ReadRoutesTest`, `ControlRoutesTest.routeWithoutFieldsRefusesOne`.
+Tests: `ReadRoutesTest`, `ControlRoutesTest.routeWithoutFieldsRefusesOne`, `FailureCauseTest.changeWithTheIdOfAChecksHeadIsAnOrdinaryChange`.

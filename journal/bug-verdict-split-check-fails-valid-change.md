@@ -4,6 +4,10 @@ A second reader, a model, found this regression of the first fixes on real proce
 
 **Cause.** Passes of the parts counted as a pass of the whole.
 
-**Fix.** Such timeouts must last for three timeouts and 2 minutes. A longer slowdown still fails the change; otherwise a build that is too large would never be final. [Exits from waits](waits-and-evidence.md) has the design, the options that failed and the cost.
+**Fix.** Such timeouts must last for three timeouts and 2 minutes. After that, the change is held and retried for 24 hours if earlier passes show that its build can fit:
+one of as many targets, or passes of its targets that together took less than the timeout (`SlowdownMonitor`). Otherwise it fails with a message that names the remedy.
 
-**Test.** `WaitExitTest.timeoutThatTheMainlineHasTooCountsOnlyIfItLasts`.
+**What has no fix.** Without an earlier pass, a slowdown and a build that is too large give the same results for as long as the slowdown lasts, and the second must become final.
+The passes are in the leader's memory, so a coordinator that has just started knows none. The start of the 24 hours is replicated.
+
+**Tests.** `WaitExitTest.timeoutThatTheMainlineHasTooCountsOnlyIfItLasts`, `HeldChangeTest.changeWhoseTargetsOnceFitIntoTheTimeoutIsHeldDuringASlowdown`.

@@ -7,11 +7,12 @@ causes. Rules version 4 and the leader's monitors now follow the two tables belo
 
 | A change waits | Exit |
 | --- | --- |
-| `mainline_broken` | A check passes on its broken targets, or `RetryHeldChange` after a backoff. At once if it failed only on repaired targets |
+| `mainline_broken` | A check passes on its broken targets, or `RetryHeldChange` after a backoff. At once if it failed only on repaired targets. After a slowdown, only the retry, for 24 hours |
+| The pass of a retry | The next check, whether it passes or fails |
 | `mainline_rewritten` | A check of its targets passes. It is retried if that check fails or cannot run |
 | `rewrite_conflict` | The content returns, or it fails after 24 hours |
 | `suspected` | Its former dependencies are final |
-| `prerequisite_held` | The earlier changes are released. It is retried while the mainline has a fault, because it may be the fix |
+| `prerequisite_held` | The earlier changes are released. It is retried while the mainline has a fault, because it may be the fix, and fails if it [fails with them too](bug-verdict-held-change-delays-verdicts.md) |
 | `parent_held` | Its parent's exit |
 | A deferred failure | A check and a confirming build. Without a trusted active worker, a new check. On a broken target, a hold |
 | Required passes | Every policy funds them |
@@ -53,9 +54,11 @@ timeouts, merge conflicts, prerequisites, a breakage, stacks, batches, holds and
 
 ## Limits
 
-- A check of `*` cannot be split. If it times out for a change that affects `*`, the mainline counts as broken until the timeout is raised or the change is cancelled.
-- While a change is held for a broken mainline, later failing changes that share a target with it wait for the repair. Nothing shows that they do not need it.
-- A retry can still overtake an earlier held change if it passes before the check that ends the breakage does.
+- A change on `*` whose check times out [is held](bug-verdict-full-build-timeout-breaks-all-targets.md) until the timeout is raised or the change is cancelled.
+- A failing change behind three or more changes that are held for the mainline [waits for the repair](bug-verdict-held-change-delays-verdicts.md), because it may need any combination of them.
+- A long slowdown [fails a valid change](bug-verdict-split-check-fails-valid-change.md) if no earlier pass shows that its build can fit into the timeout.
+- With one worker, `builds_lost` cannot require losses on several, and on an idle queue it cannot require passes of other changes. Release 0.4 promised both, and left such changes pending forever.
+
 
 ## Cost
 

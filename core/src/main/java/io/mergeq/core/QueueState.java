@@ -239,6 +239,7 @@ public final class QueueState implements QueueView {
 
     /** Returns the verdict of change {@code id}, or null if the change is pending or unknown. */
     @Nullable
+    @Override
     public Verdict findVerdict(ChangeId id) {
         FinalChange change = pendingSubmissions.containsKey(id) ? null : history.findChange(id);
         return change == null ? null : change.outcome().verdict();

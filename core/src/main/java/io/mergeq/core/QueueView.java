@@ -14,6 +14,7 @@ import io.mergeq.core.queue.LandingPause;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.SequenceIndex;
 import io.mergeq.core.queue.TargetQueue;
+import io.mergeq.core.queue.Verdict;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -103,4 +104,8 @@ public interface QueueView extends SequenceIndex {
     default int countPendingAndHeldChanges() {
         return getPendingChanges().size() + getMainline().getHeldChanges().size();
     }
+
+    /** Returns null unless the change is final. */
+    @Nullable
+    Verdict findVerdict(ChangeId id);
 }

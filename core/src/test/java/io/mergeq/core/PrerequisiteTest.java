@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
+import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.BranchSubmission;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.VerdictRules;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -98,7 +104,7 @@ class PrerequisiteTest {
     }
 
     @Test
-    void retriedFixDoesNotWaitForAChangeThatIsHeldForTheBreakage() {
+    void fixDoesNotWaitForAChangeThatIsHeldForTheBreakage() {
         queue.submitChange("fix", "u", "v");
         queue.applyCommand(HOLD);
         BuildSpec check = queue.fundCheck("head", "v");
@@ -113,9 +119,7 @@ class PrerequisiteTest {
         assertThat(queue.getView().findUndecidedChange(new ChangeId("fix")).getHoldReason())
                 .isEqualTo(HoldReason.PREREQUISITE_HELD);
 
-        List.of("slow", "prerequisite").forEach(queue::landChange);
-        queue.applyCommand(new AttributionCommand.RetryHeldChange(new ChangeId("fix")));
-        queue.landChange("fix");
+        List.of("slow", "prerequisite", "fix").forEach(queue::landChange);
     }
 
     @Test
@@ -155,6 +159,32 @@ class PrerequisiteTest {
         queue.failChange("last");
 
         List.of("head", "last").forEach(queue::landChange);
+    }
+
+    @Test
+    void chainOfHoldsContinuesIfItsSuspectIsSuperseded() {
+        var update = new MainlineUpdate(null, "tip", false, List.of(), false, List.of(), List.of());
+        queue.submitChange("last", "v");
+        queue.applyCommand(HOLD);
+        failHead("u");
+        queue.applyCommand(
+                new MainlineCommand.UpdateMainline(update, queue.getView().getNextSequence()));
+        var spec = new ChangeSpec(new ChangeId("successor"), "author", "", List.of("u"), 1, null);
+        var submission = new Submission(spec, new Payload("test", "", List.of()), "author", "successor");
+        queue.applyCommand(new Command.SubmitBranch(new BranchSubmission(
+                submission,
+                queue.getView().getNextSequence(),
+                "tip",
+                Long.MAX_VALUE,
+                new ChangeId("prerequisite"),
+                true,
+                null,
+                List.of())));
+
+        queue.runFailingBuilds("last", 2, "v");
+        queue.failChange("last");
+
+        assertThat(queue.findVerdict("last")).isNull();
     }
 
     @ParameterizedTest

@@ -21,6 +21,7 @@ import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.queue.LandingPause;
 import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.RetryOrder;
 import io.mergeq.core.queue.SubmissionView;
 import io.mergeq.core.queue.VerdictRules;
 import java.time.InstantSource;
@@ -122,6 +123,10 @@ final class WaitClassifier {
         List<String> waitingJobs = listWaitingJobs(ledger.getJobs(), change);
         if (VerdictRules.findLandingBuild(change) != null) {
             return new WaitStatus(WaitReason.LANDING, "A build passed. It lands with the next push.");
+        } else if (RetryOrder.isCheckDue(change)) {
+            return new WaitStatus(
+                    WaitReason.OUTAGE,
+                    "A build passed. A check will show whether it is the fix, or must follow earlier held changes.");
         } else if (dependencyCount > 0 && VerdictRules.findEligiblePass(change) != null) {
             return new WaitStatus(WaitReason.DEPENDENCIES, "A build passed. It waits for " + dependencies + ".");
         } else if (capacityProblem.isPresent()) {

@@ -49,7 +49,7 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
         this.attribution = state.attribution;
         this.builds = builds;
         this.verdicts = verdicts;
-        this.mainlineHealth = new MainlineHealthManager(state, verdicts.getHolds());
+        this.mainlineHealth = new MainlineHealthManager(state, verdicts);
     }
 
     @Override
@@ -81,7 +81,7 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
     @Override
     public void visit(AttributionCommand.FundConfirmation command) throws CommandRejectedException {
         PendingChange change = state.requirePendingChange(command.change());
-        if (!change.isFailureDeferred()) {
+        if (!change.isFailureDeferred() && command.prerequisites().isEmpty()) {
             throw new CommandRejectedException(INSUFFICIENT_EVIDENCE, "change " + change + " has no deferred failure");
         }
         if (state.ledger.isFundingPaused()) {
@@ -93,8 +93,12 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
             throw new CommandRejectedException(
                     INVALID_ARGUMENT, "change " + change + " does not require job " + command.job());
         }
-        builds.fundConfirmation(
-                change, requireFreeSlot(command.session(), command.job(), /* isWorkerTest= */ false), command.job());
+        WorkerSession session = requireFreeSlot(command.session(), command.job(), /* isWorkerTest= */ false);
+        if (command.prerequisites().isEmpty()) {
+            builds.fundConfirmation(change, session, command.job());
+        } else {
+            builds.fundTrial(change, command.prerequisites(), session, command.job());
+        }
     }
 
     @Override
@@ -177,6 +181,11 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
                 || verdicts.getHolds().hasHeldParent(change)) {
             verdicts.getHolds().retryChange(change);
             return;
+        }
+        if (state.timeMs - change.getHoldHistory().heldAtMs()
+                < AttributionCommand.RetryHeldChange.REWRITE_CONFLICT_DELAY_MS) {
+            throw new CommandRejectedException(
+                    INVALID_ARGUMENT, "the rewrite conflict of change " + change + " may still end");
         }
         // It may merge although it contains removed commits, so it must not be built.
         String message = "a force-push removed content that it builds on; rebase it and submit it again";

@@ -25,7 +25,9 @@ public record AttributionSnapshot(
         long nextBaselineAtMs,
         List<FailedCheck> failedChecks,
         List<DirectPush> directPushes,
-        List<JobPasses> jobPasses) {
+        List<JobPasses> jobPasses,
+        boolean isFullBuildTimeout,
+        List<String> separatelyFailedTargets) {
     /** The state of a new queue, and of every queue under rules version 1. */
     public static final AttributionSnapshot EMPTY = new AttributionSnapshot(
             List.of(),
@@ -45,6 +47,8 @@ public record AttributionSnapshot(
             0,
             List.of(),
             List.of(),
+            List.of(),
+            false,
             List.of());
 
     /** A pending change that needs several passes, or whose failure is deferred. */

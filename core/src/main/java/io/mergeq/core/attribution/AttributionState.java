@@ -7,6 +7,7 @@ import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.mainline.MainlineBreakage;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import java.util.ArrayDeque;
@@ -64,6 +65,15 @@ public final class AttributionState implements AttributionView {
     /** The targets on which checks have failed. One failed check may be a flake. */
     @Nullable
     public Fault mainlineFault;
+
+    /** Whether {@link #mainlineFault} is the timeout of a build of all targets, which says nothing about smaller builds. */
+    boolean isFullBuildTimeout;
+
+    /**
+     * The targets of the fault that have failed in a check without its other targets, and are unmodified since. A build may stop at
+     * its first failure, so a check that does not name them says nothing about them. Rules version 4 on.
+     */
+    final Set<String> separatelyFailedTargets = new TreeSet<>();
 
     /** Present once further failures have confirmed {@link #mainlineFault}. */
     @Nullable
@@ -214,7 +224,27 @@ public final class AttributionState implements AttributionView {
 
     @Override
     public boolean hasMainlineFaultOn(List<String> targets) {
-        return mainlineFault != null && TargetSet.intersectsSorted(mainlineFault.targets(), targets);
+        return isFullBuildTimeout
+                ? targets.contains(ChangeSpec.ALL_TARGETS)
+                : mainlineFault != null && TargetSet.intersectsSorted(mainlineFault.targets(), targets);
+    }
+
+    @Override
+    public boolean isCheckedAgainBy(AttributionCheck check, String target) {
+        return mainlineFault != null
+                && check.build().isAfter(mainlineFault.build())
+                && Objects.equals(check.job(), mainlineFault.job())
+                && check.coversTarget(target)
+                && !separatelyFailedTargets.contains(target);
+    }
+
+    void recordModifiedTargets(List<String> targets) {
+        separatelyFailedTargets.removeIf(target -> TargetSet.intersectsSorted(List.of(target), targets));
+    }
+
+    @Override
+    public boolean isFullBuildTimeout() {
+        return isFullBuildTimeout;
     }
 
     @Override
@@ -253,7 +283,9 @@ public final class AttributionState implements AttributionView {
                 List.copyOf(directPushes),
                 passFundingTimesMsByJob.entrySet().stream()
                         .map(entry -> new AttributionSnapshot.JobPasses(entry.getKey(), List.copyOf(entry.getValue())))
-                        .toList());
+                        .toList(),
+                isFullBuildTimeout,
+                List.copyOf(separatelyFailedTargets));
     }
 
     /** Restores {@code snapshot} into a {@code queue} that has its changes already. */
@@ -273,6 +305,8 @@ public final class AttributionState implements AttributionView {
         workers.putAll(snapshot.workers());
         snapshot.quarantines().forEach(fault -> quarantines.put(fault.getWorkerKey(), fault));
         mainlineFault = snapshot.mainlineFault();
+        isFullBuildTimeout = snapshot.isFullBuildTimeout();
+        separatelyFailedTargets.addAll(snapshot.separatelyFailedTargets());
         breakage = snapshot.breakage();
         outage = snapshot.outage();
         farmStreak = snapshot.farmStreak();

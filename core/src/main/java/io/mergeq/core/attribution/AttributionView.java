@@ -36,6 +36,12 @@ public interface AttributionView {
 
     boolean hasMainlineFaultOn(List<String> targets);
 
+    /** Returns whether the fault is the timeout of a build of all targets. It then concerns only the changes that affect all. */
+    boolean isFullBuildTimeout();
+
+    /** Returns whether the failed {@code check} removes {@code target} from the fault unless it names that target. */
+    boolean isCheckedAgainBy(AttributionCheck check, String target);
+
     /** Like {@link #hasMainlineFaultOn}, for a fault that is confirmed. */
     boolean hasBreakageOn(List<String> targets);
 

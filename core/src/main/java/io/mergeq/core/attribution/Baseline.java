@@ -23,6 +23,11 @@ record Baseline(BuildFailure failure, AttributionCheck check, boolean isRunning)
                 Stream.ofNullable(findSplitBaseline(state, failure, checks)));
     }
 
+    /** Returns whether the failure is a timeout, and no single check has built its targets. */
+    boolean isSplitTimeout() {
+        return failure.build().getRecord().isTimeout() && !failure.isCoveredBy(check);
+    }
+
     /** Returns the baseline of the earliest {@code checks} that cover {@code failure} together, although none does alone. */
     private static @Nullable Baseline findSplitBaseline(
             QueueState state, BuildFailure failure, Collection<AttributionCheck> checks) {

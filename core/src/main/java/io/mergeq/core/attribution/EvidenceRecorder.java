@@ -74,6 +74,7 @@ public final class EvidenceRecorder implements Attributor {
         if (targets.isEmpty()) {
             return;
         }
+        attribution.recordModifiedTargets(targets);
         state.mainline.unverifiedTargets.addAll(targets);
         List<DirectPush> pushes = attribution.directPushes;
         TargetSet pushedTargets = TargetSet.of(targets);
@@ -88,6 +89,11 @@ public final class EvidenceRecorder implements Attributor {
             nextSequence = previous.nextSequence();
         }
         pushes.add(new DirectPush(pushedTargets.toList(), new BuildId(state.nextBuildId), nextSequence));
+    }
+
+    @Override
+    public void recordLanding(PendingChange change) {
+        attribution.recordModifiedTargets(change.getSpec().targets());
     }
 
     @Override
@@ -110,16 +116,17 @@ public final class EvidenceRecorder implements Attributor {
         List<String> namedTargets = build.getRecord().failedTargets().stream()
                 .filter(check::coversTarget)
                 .toList();
-        if (state.rulesVersion >= RulesVersion.V4
+        boolean isTimeout = state.rulesVersion >= RulesVersion.V4
                 && namedTargets.isEmpty()
-                && build.getRecord().isTimeout()
-                && mayBeTooLarge(check)) {
+                && build.getRecord().isTimeout();
+        if (isTimeout && mayBeTooLarge(check)) {
             return;
         }
         FailedCheck failure = new FailedCheck(
                 check.withWorkerOf(build.getSpec()),
                 TargetSet.of(namedTargets).toList(),
-                build.getSpec().mainlineCommit());
+                build.getSpec().mainlineCommit(),
+                isTimeout && check.coversTarget(ChangeSpec.ALL_TARGETS));
         if (attribution.passedChecks.stream().noneMatch(failure::isSupersededBy)) {
             attribution.failedChecks.addLast(failure);
             if (attribution.failedChecks.size() > MAX_FINISHED_CHECKS) {

@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param namedTargets the checked targets that its result names as failed, sorted and distinct
  * @param mainlineCommit null without a repository
+ * @param isFullBuildTimeout whether a check of all targets timed out. Stored from rules version 4 on
  */
 public record FailedCheck(
         AttributionCheck check,
         List<String> namedTargets,
-        @Nullable String mainlineCommit) {
+        @Nullable String mainlineCommit,
+        boolean isFullBuildTimeout) {
     public FailedCheck {
         namedTargets = List.copyOf(namedTargets);
     }

@@ -83,9 +83,20 @@ public final class FailureConfirmation {
         if (!losses.isEmpty()) {
             return areLossesConfirmed(baselines);
         }
-        return baselines.stream()
-                .filter(baseline -> !mayBeTransientTimeout(baseline))
-                .anyMatch(baseline -> isIsolatedFailure(baseline)
+        return baselines.stream().anyMatch(this::isConfirmedBy);
+    }
+
+    /** Returns whether the confirmed failure is a timeout that the mainline may have too, because only parts of the build have passed. */
+    public boolean mayBeSlowdown() {
+        List<Baseline> baselines = listBaselines(state.attribution.passedChecks).stream()
+                .filter(this::isConfirmedBy)
+                .toList();
+        return losses.isEmpty() && !baselines.isEmpty() && baselines.stream().allMatch(Baseline::isSplitTimeout);
+    }
+
+    private boolean isConfirmedBy(Baseline baseline) {
+        return !mayBeTransientTimeout(baseline)
+                && (isIsolatedFailure(baseline)
                         || streamRepeatedFailures(baseline).anyMatch(failure -> ranOnTrustedWorker(failure, baseline)));
     }
 
@@ -145,7 +156,7 @@ public final class FailureConfirmation {
      */
     private boolean mayBeTransientTimeout(Baseline baseline) {
         BuildRecord record = baseline.failure().build().getRecord();
-        if (!record.isTimeout() || baseline.failure().isCoveredBy(baseline.check())) {
+        if (!baseline.isSplitTimeout()) {
             return false;
         }
         long spanMs = failures.get(failures.size() - 1).getFinishedAtMs()
@@ -307,7 +318,12 @@ public final class FailureConfirmation {
     private boolean isTrustedWorker(String workerName, SessionId session, Baseline baseline) {
         String checkWorkerName = baseline.check().workerName();
         if (workerName.equals(checkWorkerName)) {
-            return true;
+            // A restart forgets its passes, and may bring a broken image. A build that is lost may have caused it.
+            return state.rulesVersion < RulesVersion.V4
+                    || baseline.isRunning()
+                    || baseline.check().isCiJob()
+                    || !losses.isEmpty()
+                    || hasPassedSince(workerName, baseline);
         }
         if (workerName.equals(baseline.failure().getWorkerName())) {
             return isOnlyWorker(baseline.failure()) && hasPassedSince(workerName, baseline);

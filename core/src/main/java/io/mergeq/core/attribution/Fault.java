@@ -1,5 +1,6 @@
 package io.mergeq.core.attribution;
 
+import io.mergeq.core.QueueView;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.ChangeId;
@@ -49,8 +50,16 @@ public record Fault(
     }
 
     /** Returns whether a pass of {@code check} ends the fault on some of its targets. Before rules version 4 it must on all. */
-    public boolean isReducedBy(AttributionCheck check, int rulesVersion) {
-        return check.build().isAfter(build) && check.coversJob(job) && check.coversPart(targets, rulesVersion);
+    public boolean isReducedBy(AttributionCheck check, QueueView queue) {
+        return check.build().isAfter(build)
+                && ((check.coversJob(job) && check.coversPart(targets, queue.getRulesVersion())) || isObsolete(queue));
+    }
+
+    /** Returns whether the fault of the mainline is a timeout of a build that no change needs any more. Any later pass ends it. */
+    public static boolean isObsolete(QueueView queue) {
+        return queue.getAttribution().isFullBuildTimeout()
+                && queue.getPendingAndHeldChanges().stream()
+                        .noneMatch(change -> change.getSpec().affectsAllTargets());
     }
 
     Fault withTargets(List<String> newTargets) {

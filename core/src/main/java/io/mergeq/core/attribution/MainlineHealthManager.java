@@ -3,17 +3,22 @@ package io.mergeq.core.attribution;
 import static io.mergeq.core.command.Rejection.Reason.INSUFFICIENT_EVIDENCE;
 
 import io.mergeq.core.QueueState;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.CommandRejectedException;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.mainline.MainlineBreakage;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.HoldManager;
 import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.RetryOrder;
 import io.mergeq.core.queue.TargetSet;
+import io.mergeq.core.queue.VerdictManager;
 import io.mergeq.core.queue.VerdictRules;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +35,13 @@ final class MainlineHealthManager {
     private final QueueState state;
     private final AttributionState attribution;
     private final HoldManager holds;
+    private final RetryOrder retries;
 
-    MainlineHealthManager(QueueState state, HoldManager holds) {
+    MainlineHealthManager(QueueState state, VerdictManager verdicts) {
         this.state = state;
         this.attribution = state.attribution;
-        this.holds = holds;
+        this.holds = verdicts.getHolds();
+        this.retries = new RetryOrder(state, verdicts);
     }
 
     void declareFault(BuildId checkId, boolean isBreakage) throws CommandRejectedException {
@@ -44,22 +51,46 @@ final class MainlineHealthManager {
                 .orElseThrow(() -> new CommandRejectedException(
                         INSUFFICIENT_EVIDENCE, "build " + checkId + " is no undeclared failed check"));
         attribution.failedChecks.remove(failure);
-        Fault fault = extendFault(attribution.mainlineFault, failure);
-        attribution.mainlineFault = fault;
-        MainlineBreakage previous = attribution.breakage;
-        if (previous == null && !isBreakage) {
+        retries.admitFixes(failure);
+        Fault previousFault = attribution.mainlineFault;
+        if (failure.isFullBuildTimeout()
+                && previousFault != null
+                && !previousFault.targets().contains(ChangeSpec.ALL_TARGETS)) {
+            // The changes that affect all targets wait for that fault too.
             return;
         }
-        MainlineBreakage breakage = new MainlineBreakage(failure.mainlineCommit(), checkId, fault.targets());
-        attribution.breakage = breakage;
-        if (previous == null) {
-            state.events.add(new MainlineEvent.MainlineBroken(breakage));
-        } else if (!previous.targets().equals(fault.targets())) {
-            holds.releaseChanges(this::isRepaired);
+        boolean replacesTimeout = attribution.isFullBuildTimeout && !failure.isFullBuildTimeout();
+        boolean becomesTimeout = !attribution.isFullBuildTimeout && failure.isFullBuildTimeout();
+        Fault fault = extendFault(replacesTimeout ? null : previousFault, failure);
+        if (state.rulesVersion >= RulesVersion.V4
+                && previousFault != null
+                && !replacesTimeout
+                && !failure.check()
+                        .listUncoveredTargets(previousFault.targets())
+                        .isEmpty()) {
+            attribution.separatelyFailedTargets.addAll(failure.getTargets());
+        }
+        attribution.mainlineFault = fault;
+        attribution.isFullBuildTimeout = failure.isFullBuildTimeout();
+        MainlineBreakage previous = attribution.breakage;
+        if (previous != null || isBreakage) {
+            MainlineBreakage breakage = new MainlineBreakage(failure.mainlineCommit(), checkId, fault.targets());
+            attribution.breakage = breakage;
+            if (previous == null) {
+                state.events.add(new MainlineEvent.MainlineBroken(breakage));
+            }
+        }
+        if (retries.holdOvertakingChanges()
+                || (previous != null && (becomesTimeout || !previous.targets().equals(fault.targets())))) {
+            holds.releaseRepairedChanges(change -> false);
         }
     }
 
     void holdChange(PendingChange change) throws CommandRejectedException {
+        if (change.isFailureDeferred() && state.getFailureConfirmation(change).mayBeSlowdown()) {
+            holds.holdForSlowdown(change);
+            return;
+        }
         if (!attribution.hasBreakageOn(change.getSpec().targets())
                 || VerdictRules.findEligiblePass(change) != null
                 || state.mainline.isLanding(change.getId())) {
@@ -89,21 +120,23 @@ final class MainlineHealthManager {
         if (verifiesPush || (previous != null && attribution.breakage == null)) {
             state.events.add(new MainlineEvent.MainlineVerified(checkId));
         }
-        if (reducesPush || !Objects.equals(previous, attribution.breakage)) {
+        if (retries.holdOvertakingChanges() || reducesPush || !Objects.equals(previous, attribution.breakage)) {
             // Later direct pushes may keep the mainline unverified, which must not prolong the holds for earlier ones.
-            holds.releaseChanges(change -> isRepaired(change)
-                    || (reducesPush
-                            && isHeldForPush(change)
-                            && (verifiesPush
-                                    || !state.mainline.unverifiedTargets.intersects(
-                                            change.getSpec().targets()))));
+            holds.releaseRepairedChanges(change -> reducesPush
+                    && isHeldForPush(change)
+                    && (verifiesPush
+                            || !state.mainline.unverifiedTargets.intersects(
+                                    change.getSpec().targets())));
         }
     }
 
     private void reduceFault(AttributionCheck passedCheck) {
         Fault fault = attribution.mainlineFault;
-        if (fault != null && fault.isReducedBy(passedCheck, state.rulesVersion)) {
-            List<String> targets = passedCheck.listUncoveredTargets(fault.targets());
+        if (fault != null && fault.isReducedBy(passedCheck, state)) {
+            List<String> targets =
+                    attribution.isFullBuildTimeout ? List.of() : passedCheck.listUncoveredTargets(fault.targets());
+            attribution.isFullBuildTimeout = false;
+            attribution.separatelyFailedTargets.retainAll(Set.copyOf(targets));
             MainlineBreakage breakage = attribution.breakage;
             attribution.mainlineFault = targets.isEmpty() ? null : fault.withTargets(targets);
             attribution.breakage = targets.isEmpty() || breakage == null
@@ -115,11 +148,6 @@ final class MainlineHealthManager {
     private static boolean isHeldForPush(PendingChange change) {
         return change.holdReason == HoldReason.MAINLINE_REWRITTEN
                 || change.holdReason == HoldReason.MAINLINE_UNVERIFIED;
-    }
-
-    private boolean isRepaired(PendingChange change) {
-        return change.holdReason == HoldReason.MAINLINE_BROKEN
-                && !attribution.hasBreakageOn(change.getSpec().targets());
     }
 
     /** The targets of {@code previous} that a later check covers and does not name are no longer part of the fault. */
@@ -139,7 +167,7 @@ final class MainlineHealthManager {
         boolean isSameJob = Objects.equals(check.job(), previous.job());
         TargetSet targets = TargetSet.of(failure.getTargets());
         targets.addAll(previous.targets().stream()
-                .filter(target -> !isLatest || !isSameJob || !check.coversTarget(target))
+                .filter(target -> !attribution.isCheckedAgainBy(check, target))
                 .toList());
         BuildId build = isLatest ? check.build() : previous.build();
         return new Fault(

@@ -9,6 +9,7 @@ import io.mergeq.core.attribution.Outage;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.PrerequisiteTrial;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +56,20 @@ public sealed interface AttributionCommand extends Command.FailureCommand {
      * Charges a slot of {@code session} for a build that repeats the deferred failure of {@code change}, unless one runs.
      *
      * @param job the required job that {@code session} runs. The other jobs start once it has passed
+     * @param prerequisites if not empty, the build belongs to a {@link PrerequisiteTrial}, and includes only these dependencies
      */
     record FundConfirmation(
-            ChangeId change, SessionId session, @Nullable String job) implements AttributionCommand {
+            ChangeId change, SessionId session, @Nullable String job, List<ChangeId> prerequisites)
+            implements AttributionCommand {
+        public FundConfirmation(ChangeId change, SessionId session, @Nullable String job) {
+            this(change, session, job, List.of());
+        }
+
+        @Override
+        public int getMinRulesVersion() {
+            return prerequisites.isEmpty() ? RulesVersion.V3 : RulesVersion.V4;
+        }
+
         @Override
         public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
             visitor.visit(this);
@@ -117,7 +129,10 @@ public sealed interface AttributionCommand extends Command.FailureCommand {
         }
     }
 
-    /** Holds a change that has no pass and affects a broken target, until that target is verified. */
+    /**
+     * Holds a change that has no pass and affects a broken target, until that target is verified. From rules version 4 on it also
+     * holds a change for which {@link FailureConfirmation#mayBeSlowdown} is true, until it is retried.
+     */
     record HoldForMainline(ChangeId change) implements AttributionCommand {
         @Override
         public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
@@ -127,6 +142,9 @@ public sealed interface AttributionCommand extends Command.FailureCommand {
 
     /** Releases a held change whose stack parent is not held, although its hold reason still applies. A rewrite conflict fails it. */
     record RetryHeldChange(ChangeId change) implements AttributionCommand {
+        /** The time in which an operator can undo a force-push. The command is rejected until a rewrite conflict is that old. */
+        public static final long REWRITE_CONFLICT_DELAY_MS = 24 * 3_600_000;
+
         @Override
         public int getMinRulesVersion() {
             return RulesVersion.V4;

@@ -14,6 +14,7 @@ import io.mergeq.core.command.Command;
 import io.mergeq.core.command.CommandRejectedException;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeList;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.PendingChange;
@@ -67,7 +68,22 @@ public final class BuildManager {
 
     /** Funds a build that repeats a matching failure of {@code head}, unless one runs. {@code session} runs {@code job}. */
     public void fundConfirmation(PendingChange head, WorkerSession session, @Nullable String job) {
-        BuildPath path = BuildPath.createConfirmation(head);
+        fundPathOnSession(head, BuildPath.createConfirmation(head), session, job);
+    }
+
+    /** Like {@link #fundConfirmation}, for the path that includes no dependencies but {@code prerequisites}. */
+    public void fundTrial(PendingChange head, List<ChangeId> prerequisites, WorkerSession session, @Nullable String job)
+            throws CommandRejectedException {
+        requirePlannedChange(head);
+        List<ChangeId> omittedIds = head.getDependencies().stream()
+                .map(PendingChange::getId)
+                .filter(id -> !prerequisites.contains(id))
+                .toList();
+        Command.FundBuild command = new Command.FundBuild(head.getId(), BuildKind.SPECULATIVE, omittedIds);
+        fundPathOnSession(head, BuildPath.resolveCommand(state, head, command), session, job);
+    }
+
+    private void fundPathOnSession(PendingChange head, BuildPath path, WorkerSession session, @Nullable String job) {
         if (head.runningBuilds.stream().noneMatch(path::matchesBuild)) {
             List<RequiredJob> jobs =
                     state.ledger.getJobs().selectJobs(head.getSpec().targets());

@@ -29,6 +29,10 @@ public record BuildReport(
     /** The start of the message of a build that was stopped at its timeout. It is part of rules version 4. */
     public static final String TIMEOUT_MESSAGE_PREFIX = "the command exceeded its timeout of ";
 
+    /** The report of a build that its worker aborted because the lease had lapsed. It is part of rules version 4. */
+    public static final BuildReport SESSION_END =
+            new BuildReport(BuildResult.LOST, List.of(), "the worker's session ended");
+
     private static final int MAX_HINT_LENGTH = 200;
 
     public BuildReport {

@@ -155,7 +155,9 @@ public final class SessionManager {
         if (build.isJobRun() && report.equals(BuildReport.WORKER_SHUTDOWN)) {
             builds.repeatRuns(command.session(), build::equals);
         }
-        finishBuild(build, report, report.result() != BuildResult.CANCELLED, report.result() == BuildResult.LOST);
+        boolean isWorkerError = report.result() == BuildResult.LOST
+                && (state.rulesVersion < RulesVersion.V4 || !report.equals(BuildReport.SESSION_END));
+        finishBuild(build, report, report.result() != BuildResult.CANCELLED, isWorkerError);
     }
 
     private void finishBuild(Build slotHolder, BuildReport report, boolean mayBeCausedByBuild, boolean isWorkerError) {

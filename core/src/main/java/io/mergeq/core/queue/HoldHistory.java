@@ -1,5 +1,6 @@
 package io.mergeq.core.queue;
 
+import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.mainline.HoldReason;
 import java.util.List;
 
@@ -12,29 +13,67 @@ import java.util.List;
  * @param suspectCount the number of holds with {@link HoldReason#SUSPECTED}
  * @param awaitedChanges the possible prerequisites for which the latest failure did not count. It is empty if there was no such
  *     failure, or more than {@link #MAX_AWAITED_CHANGES} of them
+ * @param awaitsCheck whether the change may not land until a check of the mainline has ended: see {@link RetryOrder}
+ * @param slowdownStartMs when the change was first held because its targets time out on the mainline alone, or 0
+ * @param isSlowdown whether that is the reason of the latest hold, which only a retry ends
  */
 public record HoldHistory(
-        long firstSequence, long heldAtMs, int retryCount, int suspectCount, List<ChangeId> awaitedChanges) {
+        long firstSequence,
+        long heldAtMs,
+        int retryCount,
+        int suspectCount,
+        List<ChangeId> awaitedChanges,
+        boolean awaitsCheck,
+        long slowdownStartMs,
+        boolean isSlowdown) {
     static final int MAX_AWAITED_CHANGES = 32;
 
     public HoldHistory {
         awaitedChanges = awaitedChanges.size() > MAX_AWAITED_CHANGES ? List.of() : List.copyOf(awaitedChanges);
     }
 
+    static HoldHistory createInitial(long sequence, long timeMs) {
+        return new HoldHistory(sequence, timeMs, 0, 0, List.of(), false, 0, false);
+    }
+
     HoldHistory withHold(long timeMs, HoldReason reason) {
+        int newSuspectCount = suspectCount + (reason == HoldReason.SUSPECTED ? 1 : 0);
         return new HoldHistory(
-                firstSequence,
-                timeMs,
-                retryCount,
-                suspectCount + (reason == HoldReason.SUSPECTED ? 1 : 0),
-                awaitedChanges);
+                firstSequence, timeMs, retryCount, newSuspectCount, awaitedChanges, false, slowdownStartMs, false);
     }
 
     HoldHistory withRetry() {
-        return new HoldHistory(firstSequence, heldAtMs, retryCount + 1, suspectCount, awaitedChanges);
+        return new HoldHistory(
+                firstSequence,
+                heldAtMs,
+                retryCount + 1,
+                suspectCount,
+                awaitedChanges,
+                awaitsCheck,
+                slowdownStartMs,
+                isSlowdown);
     }
 
     HoldHistory withAwaitedChanges(List<ChangeId> changes) {
-        return new HoldHistory(firstSequence, heldAtMs, retryCount, suspectCount, changes);
+        return new HoldHistory(
+                firstSequence, heldAtMs, retryCount, suspectCount, changes, awaitsCheck, slowdownStartMs, isSlowdown);
+    }
+
+    HoldHistory withAwaitsCheck(boolean newAwaitsCheck) {
+        return new HoldHistory(
+                firstSequence,
+                heldAtMs,
+                retryCount,
+                suspectCount,
+                awaitedChanges,
+                newAwaitsCheck,
+                slowdownStartMs,
+                isSlowdown);
+    }
+
+    HoldHistory withSlowdown() {
+        long startMs = slowdownStartMs == 0 ? heldAtMs : slowdownStartMs;
+        return new HoldHistory(
+                firstSequence, heldAtMs, retryCount, suspectCount, awaitedChanges, awaitsCheck, startMs, true);
     }
 }

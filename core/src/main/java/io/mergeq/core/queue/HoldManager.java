@@ -79,8 +79,7 @@ public final class HoldManager {
         state.mainline
                 .heldChanges
                 .values()
-                .forEach(change ->
-                        change.holdHistory = new HoldHistory(change.getSequence(), state.timeMs, 0, 0, List.of()));
+                .forEach(change -> change.holdHistory = HoldHistory.createInitial(change.getSequence(), state.timeMs));
     }
 
     public void retryChange(PendingChange root) throws CommandRejectedException {
@@ -110,6 +109,21 @@ public final class HoldManager {
         releaseWhile(change -> !hasHeldParent(change) && (isReleaseDue(change) || filter.test(change)));
     }
 
+    /** Releases the changes whose targets are repaired, those that {@code filter} selects, and those that waited for them, in one order. */
+    public void releaseRepairedChanges(Predicate<PendingChange> filter) {
+        releaseChanges(change -> isRepaired(change)
+                || filter.test(change)
+                || (state.rulesVersion >= RulesVersion.V4
+                        && change.holdReason == HoldReason.PREREQUISITE_HELD
+                        && isDueSuspect(change)));
+    }
+
+    /** Holds {@code change}, whose targets time out on the mainline alone, until it is retried. */
+    public void holdForSlowdown(PendingChange change) {
+        holdChange(change, HoldReason.MAINLINE_BROKEN);
+        change.holdHistory = change.getHoldHistory().withSlowdown();
+    }
+
     /** Releases {@code root} and its stack children where they are held, so that a verdict of {@code root} reaches them. */
     void releaseForVerdict(PendingChange root, Verdict verdict) {
         if (root.holdReason != null) {
@@ -132,6 +146,12 @@ public final class HoldManager {
 
     public boolean hasHeldParent(PendingChange change) {
         return findHeldParent(change) != null;
+    }
+
+    private boolean isRepaired(PendingChange change) {
+        return change.holdReason == HoldReason.MAINLINE_BROKEN
+                && !change.getHoldHistory().isSlowdown()
+                && !state.attribution.hasBreakageOn(change.getSpec().targets());
     }
 
     private boolean isDueSuspect(PendingChange change) {
@@ -159,8 +179,18 @@ public final class HoldManager {
     private boolean hasFormerDependency(PendingChange suspect) {
         ChangeSpec spec = suspect.getSpec();
         if (suspect.holdReason == HoldReason.PREREQUISITE_HELD) {
-            return suspect.getHoldHistory().awaitedChanges().stream().anyMatch(state.mainline.heldChanges::containsKey)
+            List<ChangeId> awaitedIds = suspect.getHoldHistory().awaitedChanges();
+            // It may be the fix of the mainline, so once a suspect that it waited for has returned, it does not wait
+            // for the repair.
+            boolean mayBeFix = state.attribution.hasBreakageOn(spec.targets())
+                    && awaitedIds.stream()
+                            .map(state::findPendingChange)
+                            .anyMatch(other ->
+                                    other != null && other.getHoldHistory().suspectCount() > 0);
+            return (!mayBeFix && awaitedIds.stream().anyMatch(state.mainline.heldChanges::containsKey))
                     || PrerequisiteRule.streamHeldPredecessors(state, suspect)
+                            .filter(other ->
+                                    awaitedIds.isEmpty() || PrerequisiteRule.isHeldOnlyBySuspects(state, other))
                             .anyMatch(other ->
                                     !spec.getSharedTargets(other.getSpec()).isEmpty());
         }
@@ -210,9 +240,7 @@ public final class HoldManager {
         return switch (Objects.requireNonNull(change.holdReason)) {
             case PARENT_HELD, GRAPH_EXTENDED -> true;
             case REWRITE_CONFLICT, SUSPECTED, PREREQUISITE_HELD -> false;
-            case MAINLINE_BROKEN ->
-                state.mainline.isVerified()
-                        && !state.attribution.hasBreakageOn(change.getSpec().targets());
+            case MAINLINE_BROKEN -> state.mainline.isVerified() && isRepaired(change);
             case MAINLINE_UNVERIFIED, MAINLINE_REWRITTEN -> state.mainline.isVerified();
         };
     }
@@ -222,6 +250,9 @@ public final class HoldManager {
 
         change.resetForRelease(state.nextSequence++);
         state.addToGraph(change);
+        if (change.holdHistory != null) {
+            change.holdHistory = change.holdHistory.withAwaitsCheck(RetryOrder.mustAwaitCheck(state, change));
+        }
         state.events.add(new MainlineEvent.ChangeReleased(
                 change.getId(), change.getSequence(), change.getSpec().targets()));
     }

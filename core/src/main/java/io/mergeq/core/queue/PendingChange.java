@@ -157,7 +157,12 @@ public final class PendingChange {
 
     /** Returns the stored history, or for a change without one, that of a hold at its acceptance. */
     public HoldHistory getHoldHistory() {
-        return holdHistory != null ? holdHistory : new HoldHistory(sequence, acceptedAtMs, 0, 0, List.of());
+        return holdHistory != null ? holdHistory : HoldHistory.createInitial(sequence, acceptedAtMs);
+    }
+
+    /** Returns whether a pass of this change lands it only after a check of the mainline: see {@link RetryOrder}. */
+    public boolean isAwaitingCheck() {
+        return holdHistory != null && holdHistory.awaitsCheck() && !urgent && !isPrioritized();
     }
 
     /** Returns whether a failure of this change waits for its {@link FailureConfirmation}. It then gets only confirming builds. */

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change may need any conflicting change that was accepted before it, without declaring that. It must not fail while a move
@@ -40,7 +41,15 @@ final class PrerequisiteRule {
         if (!missingChanges.isEmpty()) {
             missingChanges.removeAll(findUnexplainedFailures(state));
         }
-        return missingChanges;
+        return missingChanges.stream().allMatch(PrerequisiteRule::isHeldWithoutBound)
+                        && PrerequisiteTrial.isFailureIndependent(state, change, missingChanges, failed.target())
+                ? List.of()
+                : missingChanges;
+    }
+
+    /** Returns whether the hold of {@code change} ends without a repair of the mainline. */
+    static boolean isHeldOnlyBySuspects(QueueState state, PendingChange change) {
+        return streamHeldStack(state, change).allMatch(member -> V3_AWAITED_HOLDS.contains(member.holdReason));
     }
 
     /** Such a hold may last until somebody repairs the mainline. */
@@ -49,12 +58,12 @@ final class PrerequisiteRule {
     }
 
     /**
-     * A change that has passed needs no other to build. The author of a possible fix of the mainline must learn that it does not
-     * merge or loses its builds, because the held changes may be waiting for it.
+     * A change that has passed needs no other to build. The author of a possible fix of the mainline must learn that it
+     * loses its builds, because the held changes may be waiting for it.
      */
     private static boolean mustReportFailure(QueueState state, PendingChange change, Verdict.Failed failed) {
         return VerdictRules.findEligiblePass(change) != null
-                || (failed.reason() != FailureReason.BUILD_FAILED
+                || (failed.reason() == FailureReason.BUILDS_LOST
                         && change.getHoldHistory().retryCount() > 0
                         && state.attribution.hasBreakageOn(change.getSpec().targets()));
     }
@@ -97,12 +106,17 @@ final class PrerequisiteRule {
         for (PendingChange change : waitingChanges) {
             if (change.getHoldHistory().awaitedChanges().stream().allMatch(id -> {
                 PendingChange awaited = state.findUndecidedChange(id);
-                return awaited == null ? !(state.findVerdict(id) instanceof Verdict.Landed) : result.contains(awaited);
+                return awaited == null ? !mayProvideContent(state.findVerdict(id)) : result.contains(awaited);
             })) {
                 result.add(change);
             }
         }
         return result;
+    }
+
+    private static boolean mayProvideContent(@Nullable Verdict verdict) {
+        return verdict instanceof Verdict.Landed
+                || (verdict instanceof Verdict.Cancelled cancelled && cancelled.supersededBy() != null);
     }
 
     /** Returns {@code change} and its held stack ancestors. */

@@ -49,7 +49,7 @@ public final class SubmissionManager {
 
     public void submitChange(Submission submission) throws CommandRejectedException {
         ChangeSpec spec = submission.spec();
-        if (spec.id().equals(ChangeId.MAINLINE)) {
+        if (state.rulesVersion < RulesVersion.V4 && spec.id().equals(ChangeId.MAINLINE)) {
             throw new CommandRejectedException(Rejection.Reason.INVALID_ARGUMENT, "id " + spec.id() + " is reserved");
         }
         Submission existing = state.findSubmission(spec.id());

@@ -56,6 +56,10 @@ public sealed interface Verdict {
             this(reason, message, build, target, conflictsWith, List.of());
         }
 
+        Failed withHint(String hint) {
+            return new Failed(reason, message + " (" + hint + ")", build, target, conflictsWith, conflictCandidates);
+        }
+
         @Override
         public FinalState state() {
             return FinalState.FAILED;

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 /** Makes changes final, and applies every consequence in the same transition. */
 @Internal
 public final class VerdictManager {
+    private static final String OVERSIZED_BUILD_HINT =
+            "the mainline alone has passed these targets only in parts; raise --build-timeout or split the change";
+
     private final QueueState state;
     private final BuildManager builds;
     private final HoldManager holds;
@@ -200,7 +203,11 @@ public final class VerdictManager {
         } else if (!isProposed || !state.getFailureConfirmation(change).isConfirmed()) {
             deferFailure(change, failed);
         } else {
-            failOrHoldChange(change, failed);
+            failOrHoldChange(
+                    change,
+                    state.getFailureConfirmation(change).mayBeSlowdown()
+                            ? failed.withHint(OVERSIZED_BUILD_HINT)
+                            : failed);
         }
     }
 
@@ -215,7 +222,8 @@ public final class VerdictManager {
     public void rejectChange(PendingChange change, Verdict.Failed failed) {
         if (state.rulesVersion < RulesVersion.V4) {
             resolveChange(change, failed);
-        } else if (!restoreOrderForPrerequisite(change, failed)) {
+        } else if (!restoreOrderForPrerequisite(change, failed) || !change.isPrioritized()) {
+            // A change that has not moved ahead yet will not move back, so nothing would evaluate it again.
             failOrHoldChange(change, failed);
         }
     }

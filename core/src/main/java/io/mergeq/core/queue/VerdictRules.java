@@ -45,7 +45,7 @@ public final class VerdictRules {
 
     /** Returns a passed build that assumed exactly the outcomes of the dependencies, once all of them are final. */
     public static @Nullable Build findLandingBuild(PendingChange change) {
-        return change.hasDependencies() ? null : findEligiblePass(change);
+        return change.hasDependencies() || change.isAwaitingCheck() ? null : findEligiblePass(change);
     }
 
     /** Returns up to {@code limit} changes that one push can land, in queue order. */
@@ -63,6 +63,7 @@ public final class VerdictRules {
     @Internal
     public static boolean canLandAfter(PendingChange change, Set<PendingChange> earlierChanges) {
         return !change.conclusiveBuilds.isEmpty()
+                && !change.isAwaitingCheck()
                 && change.allDependenciesMatch(earlierChanges::contains)
                 && change.conclusiveBuilds.stream()
                                 .filter(build -> build.getRecord().result() == BuildResult.PASSED

@@ -27,8 +27,9 @@ final class HoldRule {
     }
 
     private static boolean isLateSuspect(Head head, PlanningContext context, long nowMs) {
+        int holdCount = Math.max(head.holdCount, head.change.getHoldHistory().suspectCount());
         if (head.urgent
-                || Math.max(head.holdCount, head.change.getHoldHistory().suspectCount()) >= MAX_HOLD_COUNT
+                || holdCount >= MAX_HOLD_COUNT
                 || head.dependentCount == 0
                 || context.queue().getRulesVersion() < RulesVersion.V3) {
             return false;
@@ -40,7 +41,9 @@ final class HoldRule {
             return true;
         }
         double maxQueuedAtMs = nowMs - parameters.blockingHoldAge() * scaleMs;
-        return head.belief.getAttributedRisk() > parameters.holdProbability()
+        // Each hold discards a failure. Without dependencies, the one that follows a release is half of a verdict.
+        return (holdCount == 0 || head.change.hasDependencies())
+                && head.belief.getAttributedRisk() > parameters.holdProbability()
                 && head.queuedAtMs < maxQueuedAtMs
                 && head.nextResultAtMs > nowMs + parameters.holdGracePeriod() * scaleMs
                 && Arrays.stream(context.graph().listDependents(head))

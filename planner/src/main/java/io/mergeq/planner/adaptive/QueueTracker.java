@@ -204,7 +204,7 @@ final class QueueTracker implements QueueObserver {
 
     @Override
     public void observeFunding(BuildSpec spec) {
-        Head head = graph.findHead(spec.head());
+        Head head = findHeadOf(spec);
         Build build = queue.getLedger().findChargedBuild(spec.id());
         if (head == null || build == null) {
             return;
@@ -225,7 +225,7 @@ final class QueueTracker implements QueueObserver {
         if (reason != CancelReason.SESSION_SUSPECTED) {
             cancellingBuilds.add(build.id());
         }
-        Head head = graph.findHead(build.head());
+        Head head = findHeadOf(build);
         if (head != null) {
             evaluator.updateHead(head);
         }
@@ -235,7 +235,7 @@ final class QueueTracker implements QueueObserver {
     public void observeCompletion(BuildSpec build, BuildReport report) {
         // A refuted build may have failed because of a change that has left the model, so only its pass counts.
         boolean counts = !cancellingBuilds.remove(build.id()) || report.result() == BuildResult.PASSED;
-        Head head = graph.findHead(build.head());
+        Head head = findHeadOf(build);
         if (head == null || !counts) {
             return;
         }
@@ -331,5 +331,9 @@ final class QueueTracker implements QueueObserver {
             return;
         }
         head.finishedProbeCount += tracked.isProbe() ? 1 : 0;
+    }
+
+    private @Nullable Head findHeadOf(BuildSpec build) {
+        return build.kind() == BuildKind.MAINLINE_CHECK ? null : graph.findHead(build.head());
     }
 }

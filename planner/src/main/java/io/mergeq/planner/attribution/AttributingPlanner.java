@@ -62,7 +62,7 @@ public final class AttributingPlanner implements Planner {
         }
         exclusiveRoundCount = 0;
         policy.setSlotAwaited(attribution.isSlotAwaited());
-        List<Command> policyCommands = policy.planRound(nowMs);
+        List<Command> policyCommands = attribution.filterCommands(policy.planRound(nowMs));
         return commands.isEmpty()
                 ? policyCommands
                 : Stream.concat(commands.stream(), policyCommands.stream()).toList();

@@ -22,6 +22,8 @@ final class ConfirmationMonitor implements Monitor {
     private static final long MIN_REVIEW_INTERVAL_MS = 1_000;
 
     private final QueueView queue;
+    private final SlowdownMonitor slowdowns;
+    private final TrialMonitor trials;
 
     /** At least the changes whose failure is deferred. */
     private final Set<ChangeId> deferredIds = new LinkedHashSet<>();
@@ -35,8 +37,10 @@ final class ConfirmationMonitor implements Monitor {
     /** The evidence also depends on other changes' builds and on the workers, which is not worth tracking. */
     private long nextReviewAtMs;
 
-    ConfirmationMonitor(QueueView queue) {
+    ConfirmationMonitor(QueueView queue, SlowdownMonitor slowdowns, TrialMonitor trials) {
         this.queue = queue;
+        this.slowdowns = slowdowns;
+        this.trials = trials;
         queue.getPendingChanges().stream()
                 .filter(PendingChange::isFailureDeferred)
                 .forEach(change -> deferredIds.add(change.getId()));
@@ -90,7 +94,11 @@ final class ConfirmationMonitor implements Monitor {
         if (change == null || !change.isFailureDeferred()) {
             removeChange(id);
         } else if (queue.getFailureConfirmation(change).isReviewDue()) {
-            round.commands.add(new AttributionCommand.ReviewFailure(id));
+            if (!slowdowns.isHoldDue(change)) {
+                round.commands.add(new AttributionCommand.ReviewFailure(id));
+            } else if (!trials.needsChange(change)) {
+                round.commands.add(new AttributionCommand.HoldForMainline(id));
+            }
             waitingIds.remove(id);
         } else {
             staleIds.remove(id);
@@ -106,7 +114,11 @@ final class ConfirmationMonitor implements Monitor {
         }
         FailureConfirmation.ConfirmingWorkers workers =
                 queue.getFailureConfirmation(change).findConfirmingWorkers();
-        if (workers == null || change.getRunningBuilds().stream().anyMatch(Build::isConfirmation)) {
+        if (workers == null) {
+            return false;
+        }
+        if (change.getRunningBuilds().stream().anyMatch(Build::isConfirmation)) {
+            FailureIndex.discardBuilds(round, change.getRunningBuilds().stream().filter(this::delaysConfirmation));
             return false;
         }
         SessionId session = round.reserveSlot(workers.job(), List.of(workers.workerNames()));
@@ -114,6 +126,15 @@ final class ConfirmationMonitor implements Monitor {
             round.commands.add(new AttributionCommand.FundConfirmation(id, session, workers.job()));
         }
         return true;
+    }
+
+    /** A build that was funded before the check confirms nothing. If its change hangs, it keeps that path for a whole timeout. */
+    private boolean delaysConfirmation(Build build) {
+        long ageMs = queue.getTimeMs() - build.getSpec().fundedAtMs();
+        return build.isConfirmation()
+                && build.getHead().getConclusiveBuilds().stream()
+                        .map(Build::getRecord)
+                        .anyMatch(record -> record.isTimeout() && 2 * ageMs < record.getDurationMs());
     }
 
     private boolean hasFreeSlot(Round round) {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes every {@link AttributionCommand}. It follows the contract of a {@link Planner}, and proposes nothing before
@@ -23,6 +24,7 @@ public final class FailureAttribution {
     private final QueueView queue;
     private final Map<BuildId, Build> chargedBuilds = new HashMap<>();
     private List<Monitor> monitors = List.of();
+    private @Nullable TrialMonitor trials;
     private long nextRoundAtMs = Long.MAX_VALUE;
     private boolean isSlotAwaited;
 
@@ -68,6 +70,16 @@ public final class FailureAttribution {
         return round.commands;
     }
 
+    /** Returns {@code policyCommands} without those that cancel a build which a verdict needs. */
+    List<Command> filterCommands(List<Command> policyCommands) {
+        TrialMonitor monitor = trials;
+        return monitor == null
+                ? policyCommands
+                : policyCommands.stream()
+                        .filter(command -> !monitor.interruptsTrial(command))
+                        .toList();
+    }
+
     boolean isSlotAwaited() {
         return isSlotAwaited;
     }
@@ -86,15 +98,19 @@ public final class FailureAttribution {
         WorkerMonitor workers = new WorkerMonitor(queue, failures);
         CheckSizeLimit sizeLimit = new CheckSizeLimit(queue.getAttribution());
         CheckFunder checks = new CheckFunder(queue, sizeLimit, workers);
+        SlowdownMonitor slowdowns = new SlowdownMonitor(queue);
+        trials = new TrialMonitor(queue);
         monitors = List.of(
                 failures,
                 sizeLimit,
+                slowdowns,
                 outages,
                 workers,
-                new MainlineMonitor(queue, failures, outages),
+                new MainlineMonitor(queue, failures, outages, trials),
                 new RecoveryChecks(queue, outages, checks),
                 new HoldRetries(queue, checks),
-                new ConfirmationMonitor(queue),
+                new ConfirmationMonitor(queue, slowdowns, trials),
+                trials,
                 new BaselineChecks(queue, failures, checks),
                 new AdvanceChecks(queue, checks));
         queue.getLedger().getChargedBuilds().forEach(build -> chargedBuilds.put(build.getId(), build));

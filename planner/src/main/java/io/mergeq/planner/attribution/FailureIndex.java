@@ -64,7 +64,7 @@ final class FailureIndex implements Monitor {
     static Stream<Build> streamRunningBuilds(QueueView queue) {
         return queue.getLedger().getChargedBuilds().stream()
                 .filter(build -> build.getRecord().state() == BuildState.RUNNING
-                        && queue.findPendingChange(build.getSpec().head()) != null);
+                        && queue.findPendingChange(build.getSpec().head()) == build.getHead());
     }
 
     private void addIfFailing(PendingChange change) {

@@ -15,11 +15,13 @@ import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.HoldHistory;
 import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.PrerequisiteTrial;
 import io.mergeq.core.queue.VerdictRules;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +37,6 @@ final class HoldRetries implements Monitor {
 
     /** A retry behind the fix would land ahead of earlier held changes, so a possible repair postpones it by this many first delays. */
     private static final int REPAIR_DELAY_FACTOR = 8;
-
-    /** The time in which an operator can undo a force-push. A change that still conflicts with it then fails. */
-    private static final long REWRITE_CONFLICT_DELAY_MS = 24 * 3_600_000;
 
     /** The retried changes on broken targets become dependencies of a fix that arrives meanwhile, and delay it. */
     private static final int MAX_CONCURRENT_RETRIES = 4;
@@ -102,12 +101,35 @@ final class HoldRetries implements Monitor {
                                 change.getHoldHistory().retryCount())
                         .thenComparing(PendingChange.ACCEPTANCE_ORDER))
                 .limit(dueChanges.isEmpty() ? 0 : Math.max(0, MAX_CONCURRENT_RETRIES - countRunningRetries()))
+                .flatMap(this::streamRetriedChanges)
+                .distinct()
                 .sorted(PendingChange.ACCEPTANCE_ORDER)
                 .forEachOrdered(change -> round.commands.add(new AttributionCommand.RetryHeldChange(change.getId())));
         if (!round.commands.isEmpty()) {
             nextRetryAtMs = Long.MIN_VALUE;
         }
         round.isDue(nextRetryAtMs);
+    }
+
+    /** A change that waits for few others is released behind them, for a {@link PrerequisiteTrial}. */
+    private Stream<PendingChange> streamRetriedChanges(PendingChange change) {
+        List<PendingChange> awaitedChanges = change.getHoldHistory().awaitedChanges().stream()
+                .flatMap(id -> Stream.ofNullable(queue.findUndecidedChange(id)))
+                .filter(other -> other.getHoldReason() != null)
+                .toList();
+        boolean isTrial = change.getHoldReason() == HoldReason.PREREQUISITE_HELD
+                && !awaitedChanges.isEmpty()
+                && PrerequisiteTrial.isPossible(change, awaitedChanges.size())
+                && awaitedChanges.stream()
+                        .allMatch(
+                                other -> other.getHoldReason() == HoldReason.MAINLINE_BROKEN && !hasHeldParent(other));
+        return Stream.concat(isTrial ? awaitedChanges.stream() : Stream.empty(), Stream.of(change));
+    }
+
+    private boolean hasHeldParent(PendingChange change) {
+        ChangeId parentId = change.getSpec().parent();
+        PendingChange parent = parentId == null ? null : queue.findUndecidedChange(parentId);
+        return parent != null && parent.getHoldReason() != null;
     }
 
     private static boolean isHeldForOtherChange(PendingChange change) {
@@ -130,9 +152,7 @@ final class HoldRetries implements Monitor {
     }
 
     private long computeRetryAtMs(PendingChange change) {
-        ChangeId parentId = change.getSpec().parent();
-        PendingChange parent = parentId == null ? null : queue.findUndecidedChange(parentId);
-        if (parent != null && parent.getHoldReason() != null) {
+        if (hasHeldParent(change)) {
             return Long.MAX_VALUE;
         }
         HoldHistory history = change.getHoldHistory();
@@ -142,10 +162,11 @@ final class HoldRetries implements Monitor {
                         (double) Math.max(MAX_DELAY_MS, firstDelayMs),
                         firstDelayMs * Math.pow(BACKOFF_FACTOR, history.retryCount()));
         return switch (Objects.requireNonNull(change.getHoldReason())) {
-            case MAINLINE_BROKEN -> hasFailedOnlyOnRepairedTargets(change) ? history.heldAtMs() : retryAtMs;
+            case MAINLINE_BROKEN ->
+                !history.isSlowdown() && hasFailedOnlyOnRepairedTargets(change) ? history.heldAtMs() : retryAtMs;
             case PREREQUISITE_HELD -> attribution.getMainlineFault() != null ? retryAtMs : Long.MAX_VALUE;
             case MAINLINE_REWRITTEN, MAINLINE_UNVERIFIED -> isAwaitingPushCheck() ? Long.MAX_VALUE : retryAtMs;
-            case REWRITE_CONFLICT -> history.heldAtMs() + REWRITE_CONFLICT_DELAY_MS;
+            case REWRITE_CONFLICT -> history.heldAtMs() + AttributionCommand.RetryHeldChange.REWRITE_CONFLICT_DELAY_MS;
             case SUSPECTED, PARENT_HELD, GRAPH_EXTENDED -> Long.MAX_VALUE;
         };
     }

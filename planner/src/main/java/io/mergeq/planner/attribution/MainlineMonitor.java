@@ -1,6 +1,7 @@
 package io.mergeq.planner.attribution;
 
 import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.attribution.AttributionCheck.Purpose;
 import io.mergeq.core.attribution.AttributionView;
@@ -15,6 +16,7 @@ import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import io.mergeq.core.queue.VerdictRules;
@@ -42,16 +44,19 @@ final class MainlineMonitor implements Monitor {
     private final AttributionView attribution;
     private final FailureIndex failures;
     private final OutageMonitor outages;
+    private final TrialMonitor trials;
     private boolean mayHold = true;
+    private boolean isHoldPostponed;
 
     /** The check that opened the fault, if this leader declared it. A later push cannot be its cause. */
     private BuildId firstFailedCheck = BuildId.UNKNOWN;
 
-    MainlineMonitor(QueueView queue, FailureIndex failures, OutageMonitor outages) {
+    MainlineMonitor(QueueView queue, FailureIndex failures, OutageMonitor outages, TrialMonitor trials) {
         this.queue = queue;
         this.attribution = queue.getAttribution();
         this.failures = failures;
         this.outages = outages;
+        this.trials = trials;
     }
 
     @Override
@@ -61,15 +66,19 @@ final class MainlineMonitor implements Monitor {
 
     @Override
     public void observeEvent(QueueEvent event) {
-        mayHold |= event instanceof AttributionEvent.FailureDeferred;
+        // Any event may end a trial.
+        mayHold |= event instanceof AttributionEvent.FailureDeferred || isHoldPostponed;
     }
 
     @Override
     public void proposeCommands(Round round) {
         for (FailedCheck failure : attribution.getFailedChecks()) {
             if (isEvidence(failure)) {
-                if (attribution.getMainlineFault() == null) {
+                Fault previous = attribution.getMainlineFault();
+                if (previous == null) {
                     firstFailedCheck = failure.check().build();
+                } else if (queue.getRulesVersion() >= RulesVersion.V4) {
+                    discardBuildsBefore(round, failure.check(), listDroppedTargets(previous, failure));
                 }
                 round.commands.add(new AttributionCommand.DeclareMainlineFault(
                         failure.check().build(), isBreakage(failure)));
@@ -84,6 +93,20 @@ final class MainlineMonitor implements Monitor {
         if (mayHold && fault != null) {
             mayHold = attribution.hasBreakageOn(fault.targets()) && holdChanges(round, fault);
         }
+    }
+
+    /** Returns the targets that {@code failure} removes from {@code fault}, which then no longer defers their failures. */
+    private List<String> listDroppedTargets(Fault fault, FailedCheck failure) {
+        if (failure.isFullBuildTimeout()) {
+            return attribution.isFullBuildTimeout() || !fault.targets().contains(ChangeSpec.ALL_TARGETS)
+                    ? List.of()
+                    : fault.targets();
+        }
+        return fault.targets().stream()
+                .filter(target -> attribution.isCheckedAgainBy(failure.check(), target)
+                        && !failure.getTargets().contains(target)
+                        && !failure.getTargets().contains(ChangeSpec.ALL_TARGETS))
+                .toList();
     }
 
     /** A check in advance has so many targets that a flake or timeout which names none would defer most verdicts. */
@@ -117,12 +140,11 @@ final class MainlineMonitor implements Monitor {
     /** The discards precede the verification, because the fault is what keeps those failures from failing a change. */
     private boolean verifyMainline(Round round, @Nullable Fault fault) {
         for (AttributionCheck check : attribution.getPassedChecks()) {
-            boolean reducesFault = fault != null && fault.isReducedBy(check, queue.getRulesVersion());
+            boolean reducesFault = fault != null && fault.isReducedBy(check, queue);
             if (fault != null && reducesFault) {
                 List<String> targets =
                         fault.targets().stream().filter(check::coversTarget).toList();
                 discardBuildsBefore(round, check, targets);
-                restoreOrderOfRetries(round, targets);
             }
             if (reducesFault
                     || attribution.getDirectPushes().stream()
@@ -144,17 +166,6 @@ final class MainlineMonitor implements Monitor {
                 round,
                 Stream.concat(failedBuilds, runningBuilds)
                         .filter(build -> check.build().isAfter(build.getId())));
-    }
-
-    /** Holds the changes that are being retried again, so that all return in the order of their acceptance. */
-    private void restoreOrderOfRetries(Round round, List<String> repairedTargets) {
-        if (!queue.getMainline().getHeldChanges().isEmpty()) {
-            proposeHolds(
-                    round,
-                    queue.getPendingChanges().stream()
-                            .filter(change ->
-                                    change.getHoldHistory().retryCount() > 0 && isBrokenOn(change, repairedTargets)));
-        }
     }
 
     private boolean isBrokenOn(PendingChange change, List<String> faultTargets) {
@@ -194,11 +205,12 @@ final class MainlineMonitor implements Monitor {
     }
 
     /** Returns whether one of {@code candidates} can be held. */
-    private static boolean proposeHolds(Round round, Stream<PendingChange> candidates) {
+    private boolean proposeHolds(Round round, Stream<PendingChange> candidates) {
         Set<PendingChange> changes = new TreeSet<>(PendingChange.QUEUE_ORDER);
         candidates
                 .filter(change -> change.getHoldReason() == null && VerdictRules.findEligiblePass(change) == null)
                 .forEach(changes::add);
+        isHoldPostponed = changes.removeIf(trials::needsChange);
         changes.stream()
                 .filter(change -> change.getPendingAncestors().stream().noneMatch(changes::contains))
                 .forEach(change -> round.commands.add(new AttributionCommand.HoldForMainline(change.getId())));

@@ -15,8 +15,11 @@ import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.RetryOrder;
 import io.mergeq.core.queue.TargetSet;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,6 +47,9 @@ final class RecoveryChecks implements Monitor {
     /** The workers on which a check of the fault has failed. The next one avoids them, because they may be the cause. */
     private final Set<String> failedWorkers = new HashSet<>();
 
+    /** A target that has passed in a build of fewer than all. Its check ends an {@linkplain Fault#isObsolete obsolete} fault. */
+    private @Nullable String passedTarget;
+
     private long checkFailedAtMs = Long.MIN_VALUE;
 
     /** The index among the fault's targets at which the next check starts, if it cannot build all of them. */
@@ -69,10 +75,13 @@ final class RecoveryChecks implements Monitor {
 
     @Override
     public void observeResult(Build build, @Nullable BuildFailure failure) {
+        ChangeSpec check = build.getHead().getSpec();
+        if (build.getRecord().result() == BuildResult.PASSED && !check.affectsAllTargets()) {
+            passedTarget = check.targets().get(0);
+        }
         if (build.getKind() != BuildKind.MAINLINE_CHECK) {
             return;
         }
-        ChangeSpec check = build.getHead().getSpec();
         String workerKey = build.getSpec().getWorkerKey();
         if (attribution.getQuarantines().containsKey(workerKey)) {
             testEndTimesMs.put(workerKey, queue.getTimeMs());
@@ -146,9 +155,26 @@ final class RecoveryChecks implements Monitor {
         if (!queue.getLedger().hasActiveWorker(fault.job(), name -> !failedWorkers.contains(name))) {
             failedWorkers.retainAll(Set.of(fault.workerName()));
         }
+        if (passedTarget != null && Fault.isObsolete(queue)) {
+            checks.fundCheck(round, Purpose.RECOVERY, List.of(passedTarget), fault.trigger(), null, Set.of());
+            return;
+        }
         List<String> targets = new ArrayList<>(fault.targets());
         Collections.rotate(targets, -firstTargetIndex);
-        checks.fundCheck(round, Purpose.RECOVERY, targets, fault.trigger(), fault.job(), failedWorkers);
+        Set<String> avoidedWorkers = failedWorkers;
+        for (PendingChange change : queue.getPendingChanges()) {
+            if (RetryOrder.isCheckDue(change)) {
+                targets.removeIf(target -> !change.getSpec().affectsTarget(target));
+                avoidedWorkers = queue.getLedger()
+                        .streamActiveSessions()
+                        .map(WorkerSession::workerName)
+                        .filter(RetryOrder.findCheckingWorkers(queue, change, fault.job())
+                                .negate())
+                        .collect(Collectors.toSet());
+                break;
+            }
+        }
+        checks.fundCheck(round, Purpose.RECOVERY, targets, fault.trigger(), fault.job(), avoidedWorkers);
     }
 
     /** While changes are held, the checks overlap, so that one starts soon after the recovery. */
@@ -160,8 +186,8 @@ final class RecoveryChecks implements Monitor {
         }
         long intervalMs = attribution.getMeanPassDurationMs() / checks.getLimit(Purpose.RECOVERY);
         return checks.listRunningChecks(Purpose.RECOVERY).stream()
-                .filter(check -> fault.isReducedBy(check, queue.getRulesVersion())
-                        && check.build().value() > lastOutdatedBuildId)
+                .filter(check ->
+                        fault.isReducedBy(check, queue) && check.build().value() > lastOutdatedBuildId)
                 .reduce((earlier, later) -> later)
                 .map(check -> round.isDue(check.fundedAtMs() + intervalMs)
                         && !queue.getMainline().getHeldChanges().isEmpty())

@@ -11,6 +11,7 @@ import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.ledger.SlotLedger;
@@ -92,6 +93,7 @@ final class WorkerMonitor implements Monitor {
         return record.result() == BuildResult.LOST
                 && record.cancelReason() == null
                 && !Objects.requireNonNull(record.completion()).report().isWorkerShutdown()
+                && !record.completion().report().equals(BuildReport.SESSION_END)
                 && queue.getLedger().findSession(record.spec().session()) != null;
     }
 

@@ -2,7 +2,10 @@ package io.mergeq.verification.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.api.events.LogEvent;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
+import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.planner.Policy;
@@ -11,6 +14,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A failure that has another cause counts neither against its change nor against its worker. */
 class FailureCauseTest {
@@ -33,6 +39,80 @@ class FailureCauseTest {
         farm.runMinutes(10);
 
         assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("valid");
+    }
+
+    @Test
+    void workerThatRestartsAfterItsCheckIsNotTrusted() {
+        VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 2, 1);
+        farm.applyCommand(new Control.SetBudget(1, "admin"));
+        farm.setModel(run -> run.tree().isEmpty() ? PASS : VirtualFarm.FAST_FAILURE);
+        farm.submitChange("valid", "app");
+        while (farm.queue.getAttribution().getRunningChecks().isEmpty()) {
+            farm.runSeconds(1);
+        }
+        farm.applyCommand(new Control.SetBudget(0, "admin"));
+        farm.runMinutes(1);
+        farm.setModel(run -> VirtualFarm.FAST_FAILURE);
+        List.of("worker-0", "worker-1").forEach(name -> farm.restartWorker(name, /* isShutdown= */ true));
+        farm.applyCommand(new Control.SetBudget(1, "admin"));
+        farm.runMinutes(2);
+        farm.setModel(run -> PASS);
+        farm.runMinutes(10);
+
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("valid");
+    }
+
+    @Test
+    void checksThatALapsedLeaseAbortsDoNotBreakTheMainline() {
+        VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 2, 1);
+        farm.setModel(run -> new VirtualFarm.Result(BuildReport.SESSION_END, PASS.duration()));
+        farm.pushDirectly();
+        farm.pushDirectly("app");
+        farm.runMinutes(3);
+
+        assertThat(farm.listEvents(LogEvent.MainlineBroken.class)).isEmpty();
+    }
+
+    @Test
+    void failuresOnATargetThatLeavesTheFaultAreDiscarded() {
+        VirtualFarm farm = new VirtualFarm(Policy.NO_SPECULATION, 2, 4);
+        farm.setModel(run -> VirtualFarm.createFailure(run.targets().toArray(String[]::new)));
+        farm.pushDirectly();
+        farm.pushDirectly("a", "b");
+        farm.runMinutes(15);
+        farm.submitChange("valid", "a");
+        farm.runSeconds(1);
+        farm.setModel(run -> run.targets().contains("b") ? VirtualFarm.createFailure("b") : VirtualFarm.PASS);
+        farm.runMinutes(40);
+
+        assertThat(farm.listEvents(LogEvent.FailuresDiscarded.class))
+                .extracting(LogEvent.FailuresDiscarded::change)
+                .contains("valid");
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("valid");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void outageEndsAfterARestartOfTheLeader(boolean cancelsChanges) {
+        VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 3, 16);
+        farm.submitChanges("earlier", 20, 20);
+        farm.runMinutes(11);
+        farm.setModel(run -> VirtualFarm.FAST_FAILURE);
+        farm.submitChanges("c", 20, 20);
+        while (farm.queue.getAttribution().getOutage() == null) {
+            farm.runSeconds(1);
+        }
+        if (cancelsChanges) {
+            farm.queue.getPendingAndHeldChanges().stream()
+                    .toList()
+                    .forEach(change -> farm.applyCommand(new Command.CancelChange(change.getId(), "author", false)));
+        }
+        farm.replacePlanner();
+        farm.setModel(run -> VirtualFarm.PASS);
+        farm.runMinutes(45);
+
+        assertThat(farm.queue.getAttribution().getOutage()).isNull();
+        assertThat(farm.listChanges(FinalState.LANDED)).hasSize(cancelsChanges ? 20 : 40);
     }
 
     @Test
@@ -83,15 +163,33 @@ class FailureCauseTest {
     @Test
     void workersThatLoseEveryBuildAreQuarantined() {
         VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 3, 2);
-        farm.setModel(run -> run.workerName().equals("worker-2")
-                ? PASS
-                : new VirtualFarm.Result(VirtualFarm.INFRASTRUCTURE_ERROR.report(), PASS.duration()));
-        for (int index = 0; index < 12; index++) {
+        farm.setModel(run -> run.workerName().equals("worker-2") ? PASS : VirtualFarm.INFRASTRUCTURE_ERROR);
+        for (int index = 0; index < 8; index++) {
             farm.submitChange("c" + index, "t" + index);
             farm.runMinutes(2);
         }
 
         assertThat(farm.queue.getAttribution().getQuarantines()).containsOnlyKeys("worker-0", "worker-1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ADAPTIVE, false", "ADAPTIVE, true", "BEST_FIRST, false", "SINGLE_PATH, true"})
+    void changeWithTheIdOfAChecksHeadIsAnOrdinaryChange(Policy policy, boolean isDefective) {
+        String id = ChangeId.MAINLINE.value();
+        VirtualFarm farm = new VirtualFarm(policy, 2, 2);
+        farm.pushDirectly();
+        farm.setModel(
+                run -> !run.tree().contains("fix") || (isDefective && run.tree().contains(id))
+                        ? VirtualFarm.FAST_FAILURE
+                        : PASS);
+        farm.pushDirectly("app");
+        farm.submitChange(id, "app");
+        farm.runMinutes(2);
+        farm.submitChange("fix", "app");
+        farm.runMinutes(10);
+
+        assertThat(farm.listChanges(isDefective ? FinalState.FAILED : FinalState.LANDED))
+                .contains(id);
     }
 
     @Test

@@ -9,7 +9,6 @@ import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FinalState;
@@ -66,12 +65,8 @@ class MainlineAttributionTest {
 
         assertThat(farm.queue.getMainline().getBreakage().targets()).containsExactly("x");
         assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("valid");
-        // It may need the wide change.
-        assertThat(farm.queue.findUndecidedChange(new ChangeId("defective")).getHoldReason())
-                .isEqualTo(HoldReason.PREREQUISITE_HELD);
-
-        farm.applyCommand(new Command.CancelChange(new ChangeId("wide"), "author", false));
-        farm.runMinutes(35);
+        // It may need the wide change, so it is built with that change too.
+        farm.runMinutes(45);
         assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("defective");
     }
 

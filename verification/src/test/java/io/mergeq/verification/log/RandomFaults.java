@@ -52,18 +52,21 @@ final class RandomFaults {
 
     private final SplittableRandom random;
     private final int workerCount;
+    private final boolean hasFix;
     private final boolean namesTargets;
     private final VirtualFarm.Result workerFailure;
     private final Set<String> brokenWorkers = new HashSet<>();
     private String brokenTarget;
 
-    RandomFaults(long seed) {
+    /** Without {@code hasFix}, a breakage lasts until {@link #repairMainline}. */
+    RandomFaults(long seed, boolean hasFix, int rulesVersion) {
+        this.hasFix = hasFix;
         random = new SplittableRandom(seed);
         workerCount = random.nextInt(1, 4);
         namesTargets = random.nextBoolean();
         workerFailure = random.nextBoolean() ? VirtualFarm.FAST_FAILURE : VirtualFarm.INFRASTRUCTURE_ERROR;
         Policy policy = random.nextInt(4) > 0 ? Policy.DEFAULT : chooseElement(List.of(Policy.values()));
-        farm = new VirtualFarm(policy, workerCount, random.nextInt(1, 5));
+        farm = new VirtualFarm(policy, workerCount, random.nextInt(1, 5), rulesVersion);
         farm.applyCommand(new Control.SetBudget(random.nextInt(1, 5), "admin"));
         farm.pushDirectly();
         farm.setModel(this::computeResult);
@@ -72,7 +75,7 @@ final class RandomFaults {
     /** Submits all changes and injects all faults. The broken workers stay broken, and the breakage lasts until its fix lands. */
     void runSchedule() {
         int workerFaultIndex = random.nextInt(2 * CHANGE_COUNT);
-        int breakageIndex = random.nextInt(2 * CHANGE_COUNT);
+        int breakageIndex = random.nextInt(hasFix ? 2 * CHANGE_COUNT : CHANGE_COUNT / 2);
         int fixIndex = Math.min(CHANGE_COUNT - 1, breakageIndex + random.nextInt(4));
         for (int index = 0; index < CHANGE_COUNT; index++) {
             if (index == workerFaultIndex) {
@@ -84,7 +87,7 @@ final class RandomFaults {
                 farm.pushDirectly(brokenTarget);
             }
             submitChange("c" + index);
-            if (index == fixIndex && brokenTarget != null) {
+            if (index == fixIndex && brokenTarget != null && hasFix) {
                 addChange(new Change("fix", Kind.VALID, List.of(brokenTarget), brokenTarget, null, null));
             }
             // Consecutive changes without a delay are a batch.
@@ -93,6 +96,12 @@ final class RandomFaults {
                 injectEvent();
             }
         }
+    }
+
+    /** Ends the breakage at a random time, without a change or a push. */
+    void repairMainline() {
+        farm.runSeconds(random.nextInt(1, 900));
+        brokenTarget = null;
     }
 
     /** Returns whether {@code change} passes on top of exactly {@code landedIds}. */

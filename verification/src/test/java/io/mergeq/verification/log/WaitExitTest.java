@@ -8,6 +8,7 @@ import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
@@ -207,6 +208,42 @@ class WaitExitTest {
     }
 
     @Test
+    void changeThatHangsIsHeldAsASuspectAtMostOnce() {
+        farm.setModel(run -> VirtualFarm.limitDuration(
+                PASS.report(),
+                run.tree().contains("endless") ? Duration.ofDays(1) : Duration.ofSeconds(2),
+                Duration.ofSeconds(60)));
+        farm.submitChanges("earlier", 10, 10);
+        farm.runSeconds(10);
+        farm.submitChange("endless", "app");
+        for (int index = 0; index < 20; index++) {
+            farm.submitChange("later-" + index, "app");
+            farm.runSeconds(10);
+        }
+
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("endless");
+        assertThat(farm.listEvents(LogEvent.ChangeHeld.class)).hasSizeLessThan(2);
+    }
+
+    @Test
+    void buildFromBeforeTheCheckDoesNotDelayTheVerdictOnAHang() {
+        farm = new VirtualFarm(Policy.NO_SPECULATION, 1, 4);
+        farm.setModel(run -> VirtualFarm.limitDuration(
+                PASS.report(),
+                run.tree().isEmpty() ? Duration.ofSeconds(2) : Duration.ofDays(1),
+                Duration.ofSeconds(60)));
+        ChangeId id = new ChangeId("endless");
+        farm.submitChange("endless", "app");
+        farm.applyCommand(new Command.FundBuild(id, BuildKind.SPECULATIVE, List.of()));
+        farm.applyCommand(new Command.FundBuild(id, BuildKind.HEDGE, List.of()));
+        farm.runSeconds(60);
+        farm.applyCommand(new Command.FundBuild(id, BuildKind.SPECULATIVE, List.of()));
+        farm.runSeconds(70);
+
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("endless");
+    }
+
+    @Test
     void checkOfAllTargetsIsRepeatedAfterATimeout() {
         farm.pushDirectly();
         farm.setModel(run -> VirtualFarm.limitDuration(PASS.report(), PASS.duration(), Duration.ofSeconds(6)));
@@ -269,6 +306,7 @@ class WaitExitTest {
         farm.applyCommand(new MainlineCommand.UpdateMainline(rewrite, farm.queue.getNextSequence()));
         farm.setModel(run -> run.tree().isEmpty() ? PASS : FAILURE);
         farm.runMinutes(1);
+        farm.applyCommand(new AttributionCommand.RetryHeldChange(new ChangeId("unmergeable")));
         farm.submitChange("defective", "app");
         farm.runMinutes(5);
         assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("defective");

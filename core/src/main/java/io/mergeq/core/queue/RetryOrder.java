@@ -1,0 +1,123 @@
+package io.mergeq.core.queue;
+
+import io.mergeq.core.Internal;
+import io.mergeq.core.QueueState;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.attribution.FailedCheck;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.mainline.HoldReason;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a retried change from landing ahead of the changes that were accepted before it. Its pass shows either that it is the fix
+ * of the mainline, or that something else has repaired the mainline. Only a later check tells which. If that fails, the change
+ * lands. If it passes, all changes return in the order of their acceptance.
+ */
+public final class RetryOrder {
+    private final QueueState state;
+    private final VerdictManager verdicts;
+
+    @Internal
+    public RetryOrder(QueueState state, VerdictManager verdicts) {
+        this.state = state;
+        this.verdicts = verdicts;
+    }
+
+    /** Returns the workers whose failed check of {@code job} shows that {@code change}, which has a pass, is the fix. */
+    public static Predicate<String> findCheckingWorkers(QueueView queue, PendingChange change, @Nullable String job) {
+        BuildId pass =
+                Objects.requireNonNull(VerdictRules.findEligiblePass(change)).getId();
+        Predicate<String> hasPassed = name ->
+                !pass.isAfter(queue.getAttribution().getLastPassedBuild(WorkerSession.createWorkerKey(name, job)));
+        return queue.getLedger().hasActiveWorker(job, hasPassed) ? hasPassed : name -> true;
+    }
+
+    /** Returns whether {@code change} has passed, and waits for nothing but a check. */
+    public static boolean isCheckDue(PendingChange change) {
+        return change.isAwaitingCheck() && !change.hasDependencies() && VerdictRules.findEligiblePass(change) != null;
+    }
+
+    /** Returns whether {@code change}, which has just been released, must not land without a check. */
+    static boolean mustAwaitCheck(QueueState state, PendingChange change) {
+        boolean isRetry = change.getHoldHistory().retryCount() > 0
+                || (change.pendingParent != null
+                        && change.pendingParent.getHoldHistory().awaitsCheck());
+        return isRetry
+                && state.attribution.hasMainlineFaultOn(change.getSpec().targets())
+                && state.getPendingAndHeldChanges().stream().anyMatch(other -> isConflictingPredecessor(other, change));
+    }
+
+    /** Lets the changes land that passed before {@code failure} began, on the same mainline. */
+    @Internal
+    public void admitFixes(FailedCheck failure) {
+        for (PendingChange change : listAwaitingChanges()) {
+            if (isCheckDue(change)
+                    && TargetSet.intersectsSorted(
+                            failure.getTargets(), change.getSpec().targets())
+                    && findCheckingWorkers(state, change, failure.check().job())
+                            .test(failure.check().workerName())
+                    && computeReadyAtMs(change) <= failure.check().fundedAtMs()) {
+                endWait(change);
+            }
+        }
+    }
+
+    /** Ends the waits on repaired targets. Returns whether it held a change again, which the caller must release. */
+    @Internal
+    public boolean holdOvertakingChanges() {
+        boolean hasHeld = false;
+        for (PendingChange change : listAwaitingChanges()) {
+            if (change.holdReason != null
+                    || state.attribution.hasMainlineFaultOn(change.getSpec().targets())) {
+                continue;
+            }
+            if (change.isAwaitingCheck() && !state.mainline.isLanding(change.getId()) && isOvertaking(change)) {
+                verdicts.getHolds().holdChange(change, HoldReason.MAINLINE_BROKEN);
+                hasHeld = true;
+            } else {
+                endWait(change);
+            }
+        }
+        return hasHeld;
+    }
+
+    private boolean isOvertaking(PendingChange change) {
+        return Stream.concat(state.mainline.heldChanges.values().stream(), change.getDependents().stream())
+                .anyMatch(other -> isConflictingPredecessor(other, change));
+    }
+
+    /** Returns when the pass of {@code change} had ended and its assumptions had come true. */
+    private long computeReadyAtMs(PendingChange change) {
+        BuildRecord pass =
+                Objects.requireNonNull(VerdictRules.findEligiblePass(change)).getRecord();
+        return pass.spec().assumesLanded().listIds(state).stream()
+                .mapToLong(id -> Objects.requireNonNull(state.history.findChange(id))
+                                .outcome()
+                                .resolvedAtMs()
+                        + 1)
+                .reduce(pass.spec().fundedAtMs() + pass.getDurationMs(), Math::max);
+    }
+
+    private void endWait(PendingChange change) {
+        change.holdHistory = change.getHoldHistory().withAwaitsCheck(false);
+        verdicts.scheduleEvaluation(change);
+    }
+
+    private List<PendingChange> listAwaitingChanges() {
+        return state.getPendingChanges().stream()
+                .filter(change -> change.holdHistory != null && change.holdHistory.awaitsCheck())
+                .sorted(PendingChange.ACCEPTANCE_ORDER)
+                .toList();
+    }
+
+    private static boolean isConflictingPredecessor(PendingChange other, PendingChange change) {
+        return PendingChange.ACCEPTANCE_ORDER.compare(other, change) < 0
+                && !change.getSpec().getSharedTargets(other.getSpec()).isEmpty();
+    }
+}

@@ -1,0 +1,192 @@
+package io.mergeq.verification.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.api.events.LogEvent;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.MergeFailure;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.planner.Policy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A change that is held for the mainline keeps its order, and decides no verdict of another change. */
+class HeldChangeTest {
+    private static final VirtualFarm.Result PASS =
+            new VirtualFarm.Result(VirtualFarm.PASS.report(), Duration.ofSeconds(10));
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final VirtualFarm.Result TIMED_OUT =
+            VirtualFarm.limitDuration(PASS.report(), Duration.ofDays(1), TIMEOUT);
+
+    private VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 2, 4);
+    private boolean isBroken = true;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryThatRunsAtTheRepairFollowsTheEarlierHeldChange(boolean hasRepository) {
+        if (hasRepository) {
+            farm.pushDirectly();
+        }
+        farm.setModel(
+                run -> isBroken || run.tree().containsAll(Set.of("first", "second")) ? createFailure("lib") : PASS);
+        farm.submitChange("first", "lib");
+        farm.runMinutes(40);
+        farm.submitChange("second", "lib");
+        waitUntilHeld("second");
+        farm.setModel(run -> {
+            isBroken &= !run.tree().contains("second");
+            return isBroken || run.tree().containsAll(Set.of("first", "second")) ? createFailure("lib") : PASS;
+        });
+        farm.runMinutes(10);
+
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("first");
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("second");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ADAPTIVE, 1, 1", "ADAPTIVE, 20, 1", "ADAPTIVE, 2, 2", "BEST_FIRST, 2, 1", "SINGLE_PATH, 3, 2"})
+    void defectiveChangeFailsWhileEarlierOnesAreHeld(Policy policy, int workerCount, int heldCount) {
+        farm = new VirtualFarm(policy, workerCount, 2);
+        holdProviders(heldCount, tree -> tree.contains("consumer"));
+
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("consumer");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void changeThatNeedsOneHeldChangeAndFailsWithAnotherLands(Policy policy) {
+        farm = new VirtualFarm(policy, 2, 4);
+        holdProviders(
+                2, tree -> tree.contains("provider-1") || (tree.contains("consumer") && !tree.contains("provider-0")));
+        isBroken = false;
+        farm.runMinutes(10);
+
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("provider-0", "consumer");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 0", "false, 6", "true, 6"})
+    void mergeConflictOnABrokenTargetCountsOnlyIfNoHeldChangeResolvesIt(boolean needsProvider, int otherCount) {
+        MergeFailure failure = new MergeFailure(new ChangeId("consumer"), FailureReason.MERGE_CONFLICT);
+        VirtualFarm.Result conflict = new VirtualFarm.Result(
+                new BuildReport(BuildResult.FAILED, List.of(), "", failure), Duration.ofSeconds(1));
+        farm.pushDirectly();
+        farm.setModel(run -> {
+            if (run.tree().contains("consumer") && !(needsProvider && run.tree().contains("provider"))) {
+                return conflict;
+            }
+            return isBroken ? createFailure("lib") : PASS;
+        });
+        for (int index = 0; index < otherCount; index++) {
+            farm.submitChange("other-" + index, "lib");
+        }
+        farm.submitChange("provider", "lib");
+        waitUntilHeld("provider");
+        farm.submitChange("consumer", "lib");
+        farm.runMinutes(20);
+        assertThat(farm.listChanges(FinalState.FAILED)).hasSize(needsProvider ? 0 : 1);
+
+        isBroken = false;
+        farm.runMinutes(5);
+        assertThat(farm.listChanges(FinalState.LANDED)).hasSize(otherCount + (needsProvider ? 2 : 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 26})
+    void changeWhoseTargetsOnceFitIntoTheTimeoutIsHeldDuringASlowdown(int hourCount) {
+        farm.setModel(run -> PASS);
+        farm.submitChange("earlier-a", "a");
+        farm.submitChange("earlier-b", "b");
+        farm.runMinutes(1);
+        farm.setModel(run -> VirtualFarm.limitDuration(
+                PASS.report(), Duration.ofSeconds(20L * run.targets().size()), TIMEOUT));
+        farm.submitChange("wide", "a", "b");
+        farm.submitChange("narrow", "a");
+        farm.runMinutes(60 * hourCount);
+        assertThat(farm.listChanges(FinalState.LANDED)).contains("narrow");
+
+        farm.setModel(run -> PASS);
+        farm.runMinutes(65);
+        assertThat(farm.listChanges(hourCount < 24 ? FinalState.LANDED : FinalState.FAILED))
+                .contains("wide");
+        assertThat(farm.listEvents(LogEvent.MainlineBroken.class)).isEmpty();
+    }
+
+    @Test
+    void failedCheckThatNamesOnlyTheFirstBrokenTargetReleasesNothing() {
+        farm.pushDirectly();
+        farm.setModel(run -> isBroken ? createFailure("lib") : PASS);
+        farm.pushDirectly("app", "lib");
+        farm.runMinutes(1);
+        farm.submitChange("dependent", "app");
+        waitUntilHeld("dependent");
+        farm.runMinutes(5);
+        assertThat(farm.listEvents(LogEvent.ChangeReleased.class)).hasSizeLessThan(3);
+
+        isBroken = false;
+        farm.runMinutes(2);
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("dependent");
+    }
+
+    @Test
+    void timeoutOfAllTargetsConcernsOnlyTheChangesThatAffectAll() {
+        farm.pushDirectly();
+        farm.setModel(run -> {
+            if (run.targets().contains(ChangeSpec.ALL_TARGETS)) {
+                return TIMED_OUT;
+            }
+            return run.tree().contains("defective") ? createFailure("app") : PASS;
+        });
+        farm.submitChange("wide", ChangeSpec.ALL_TARGETS);
+        waitUntilHeld("wide");
+        farm.submitChange("defective", "app");
+        farm.submitChange("valid", "lib");
+        farm.runMinutes(10);
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("defective");
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("valid");
+
+        farm.applyCommand(new Command.CancelChange(new ChangeId("wide"), "author", false));
+        farm.runMinutes(3);
+        assertThat(farm.queue.getMainline().getBreakage()).isNull();
+    }
+
+    /** Holds changes of {@code lib} and {@code app} for the broken {@code lib}, and then submits a change of {@code app}. */
+    private void holdProviders(int count, Predicate<Set<String>> failsApp) {
+        farm.pushDirectly();
+        farm.setModel(run -> {
+            if (isBroken && run.targets().contains("lib")) {
+                return new VirtualFarm.Result(createFailure("lib").report(), Duration.ofSeconds(1));
+            }
+            return failsApp.test(run.tree()) ? createFailure("app") : PASS;
+        });
+        for (int index = 0; index < count; index++) {
+            farm.submitChange("provider-" + index, "app", "lib");
+            waitUntilHeld("provider-" + index);
+        }
+        farm.submitChange("consumer", "app");
+        farm.runMinutes(10);
+    }
+
+    private void waitUntilHeld(String id) {
+        for (int second = 0; farm.queue.findPendingChange(new ChangeId(id)) != null; second++) {
+            assertThat(second).isLessThan(600);
+            farm.runSeconds(1);
+        }
+    }
+
+    private static VirtualFarm.Result createFailure(String target) {
+        return new VirtualFarm.Result(VirtualFarm.createFailure(target).report(), PASS.duration());
+    }
+}
