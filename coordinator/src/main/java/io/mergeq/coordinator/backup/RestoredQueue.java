@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -44,13 +43,9 @@ public final class RestoredQueue implements Closeable {
             // starts a further epoch at the cluster's time, and that one skips the ids and cursors.
             queueTimeMs = store.getView().getTimeMs();
             long epoch = Math.max(nowMs, queueTimeMs + 1);
-            List<Command> commands = new ArrayList<>(EpochCommands.createCommands(epoch, null, ledger, leaseMs));
-            // The pause directly follows StartEpoch, because a finished build can land a change.
-            commands.add(
-                    1,
-                    new Control.PauseLanding(
-                            "restored from a backup; cancel again what was cancelled after the backup, then resume",
-                            "restore"));
+            Control.PauseLanding pause = new Control.PauseLanding(
+                    "restored from a backup; cancel again what was cancelled after the backup, then resume", "restore");
+            List<Command> commands = EpochCommands.createCommands(epoch, null, pause, ledger, leaseMs);
             store.applyEntry(new CommandBatch(queueTimeMs, commands), transition -> {});
 
         } catch (RuntimeException e) {

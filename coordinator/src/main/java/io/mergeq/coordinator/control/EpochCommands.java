@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.control;
 
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
@@ -25,12 +26,19 @@ public final class EpochCommands {
 
     /**
      * Blocks funding first, because the state machine funds checks itself. Cancels the builds before it closes their sessions,
-     * because a lost build can count against its change.
+     * because a lost build can count against its change. {@code pause} precedes both, because a finished build can land a change.
      */
     public static List<Command> createCommands(
-            long epoch, @Nullable Long committedUntilMs, SlotLedger ledger, long configuredLeaseMs) {
+            long epoch,
+            @Nullable Long committedUntilMs,
+            Control.@Nullable PauseLanding pause,
+            SlotLedger ledger,
+            long configuredLeaseMs) {
         List<Command> commands = new ArrayList<>();
         commands.add(new Command.StartEpoch(epoch, computeLeaseMs(ledger, configuredLeaseMs), committedUntilMs));
+        if (pause != null) {
+            commands.add(pause);
+        }
         List<Build> slotHolders = new ArrayList<>(ledger.getJobRuns());
         for (Build build : ledger.getChargedBuilds()) {
             if (build.hasJobs()) {

@@ -12,6 +12,7 @@ import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.SessionId;
@@ -150,9 +151,14 @@ final class LeaderTerm {
             Long committedUntilMs = queue.getRulesVersion() >= RulesVersion.V4
                     ? log.findLossTimeMs().orElse(null)
                     : null;
+            Control.PauseLanding pause = log.findLossTimeMs().isPresent() && queue.countPendingAndHeldChanges() > 0
+                    ? new Control.PauseLanding(
+                            "recovered without a majority; cancel again what was cancelled after the loss, then resume",
+                            "recover")
+                    : null;
             loop.handleCompletion(
                     appendEntry(EncodedCommand.encodeCommands(EpochCommands.createCommands(
-                            log.getEpoch(), committedUntilMs, queue.getLedger(), settings.leaseMs()))),
+                            log.getEpoch(), committedUntilMs, pause, queue.getLedger(), settings.leaseMs()))),
                     rejections -> epochProposed = false,
                     error -> epochProposed = false);
         }

@@ -87,6 +87,7 @@ record MembershipRoutes(MembershipService members, PeerDirectory peers) {
                         .map(timeMs -> "Any request or verdict after the survivors' last log entry, from "
                                 + Instant.ofEpochMilli(timeMs) + " or later, is lost.")
                         .orElse(
-                                "Any request or verdict may be lost, and the queue may start empty; consider restoring a backup instead.");
+                                "Any request or verdict may be lost, and the queue may start empty; consider restoring a backup instead.")
+                + " If changes are pending, landing is paused: repeat the lost cancellations, and run mergeq resume.";
     }
 }

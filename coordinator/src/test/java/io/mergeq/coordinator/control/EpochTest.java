@@ -6,6 +6,7 @@ import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.WorkerSession;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +84,19 @@ class EpochTest {
 
         assertThat(cluster.getLedger().findSession(new SessionId("worker/1"))).isNotNull();
         assertThat(worker.runningBuilds).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lossOfMajorityPausesLandingIfCancellationsMayBeLost(boolean hasPendingChanges) {
+        int entryCount = startBuildsToLose();
+        cluster.consensus.lossTimeMs = Optional.of(0L);
+
+        cluster.recoverFromEntries(hasPendingChanges ? cluster.consensus.getEntryCount() : entryCount);
+        submitChanges("new", 10);
+        cluster.loop.advanceTime(400_000);
+
+        assertThat(cluster.getLandedCount()).isEqualTo(hasPendingChanges ? 0 : VirtualCluster.BUDGET);
     }
 
     /** Returns the number of entries that precede the builds, and follow the opening of their session. */

@@ -31,6 +31,9 @@ final class FakeConsensus {
     private long term;
     private long epoch;
 
+    /** Present if the next recovery loses a majority. */
+    Optional<Long> lossTimeMs = Optional.empty();
+
     /** While set, a quorum confirms the leader but commits nothing. */
     boolean failsProposals;
 
@@ -133,6 +136,11 @@ final class FakeConsensus {
         @Override
         public long getEpoch() {
             return epoch;
+        }
+
+        @Override
+        public Optional<Long> findLossTimeMs() {
+            return lossTimeMs;
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.mainline.LandingIntent;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Submits branches to a {@link LandingFixture} with the production analysis. */
 final class BranchFixture implements SubmissionQueue {
@@ -80,6 +82,12 @@ final class BranchFixture implements SubmissionQueue {
     @Override
     public List<FinalChange> listRecentFinalChanges(int limit) {
         return List.of();
+    }
+
+    @Override
+    public Stream<FinalChange> streamLandedChanges() {
+        return Lists.reverse(List.copyOf(queue.history.getChanges())).stream()
+                .filter(change -> change.outcome().isLanded());
     }
 
     @Override

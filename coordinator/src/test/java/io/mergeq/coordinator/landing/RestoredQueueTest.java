@@ -141,6 +141,22 @@ class RestoredQueueTest {
         assertThat(remote.resolveRevision("main")).isEqualTo(tip);
     }
 
+    @Test
+    void refusesForgottenLandingThatForcePushRemovedButNotItsCherryPick() throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        LandingFixture.Backup backup = queue.createBackup();
+        history.landNewBranch("leak", "main", FEATURE);
+        String landing = remote.resolveRevision("main");
+        history.pushCommit("work", "main", CHILD);
+        history.moveMainline(oldTip);
+        backup.restoreQueue();
+
+        assertThatThrownBy(() -> history.branches.submitBranch("work"))
+                .hasMessageContainingAll(landing, "which a force-push removed", "x/feature");
+        history.branches.pushEdit("copy", "main", "cherry-pick", landing);
+        assertThat(history.landBranch("copy")).isEqualTo(FEATURE);
+    }
+
     private void landChange(String id, boolean oldRelease) throws IOException {
         if (oldRelease) {
             history.landAsOldRelease(id);

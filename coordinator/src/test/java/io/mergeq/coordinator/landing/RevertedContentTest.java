@@ -119,6 +119,129 @@ class RevertedContentTest {
                 .hasMessageContainingAll(revert, "is not its exact revert");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesBranchAfterRevertOfRevertThatRestoresSomeLines(boolean namesRevert) throws IOException {
+        String text = createText("key");
+        history.pushCommit("main", "main", Map.of("x/settings", text));
+        history.landNewBranch("parent", "main", Map.of("x/settings", "first\n" + text + "last\n"));
+        String revert = history.pushCommit("main", "main", Map.of("x/settings", text));
+        String partial = history.pushCommit(
+                "main",
+                "main",
+                Map.of("x/settings", "first\n" + text),
+                namesRevert ? "This reverts commit " + revert + "." : "Restore");
+
+        assertThatThrownBy(() -> history.branches.submitNewBranch("child", "parent", CHILD))
+                .hasMessageContainingAll(partial, "x/settings", "rebase");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fewer files", "more files", "binary file", "renamed copy"})
+    void refusesChildOfRevertedParentThatLandedAgainWith(String variant) throws IOException {
+        String text = variant.equals("binary file") ? "\0binary" : createText("feature");
+        String parent = history.landNewBranch("parent", "main", Map.of("x/feature", text, "x/debug", "1"));
+        history.pushCommit("main", "main", Map.of("x/feature", "", "x/debug", ""));
+        switch (variant) {
+            case "more files" ->
+                history.pushCommit("second", "main", Map.of("x/feature", text, "x/debug", "1", "x/fix", "1"));
+            case "renamed copy" -> {
+                history.pushCommit("second", "main", Map.of("x/renamed", text));
+                remote.getCloneGit().runCommand("commit", "--amend", "--reuse-message=" + parent);
+                remote.commitAndPush("second", "Fix");
+            }
+            default -> history.pushCommit("second", "main", Map.of("x/feature", text));
+        }
+        history.landBranch("second");
+        String landing = remote.resolveRevision("main");
+
+        assertThatThrownBy(() -> history.branches.submitNewBranch("child", "parent", CHILD))
+                .hasMessageContainingAll(parent, landing, "x/debug", "rebase");
+    }
+
+    @Test
+    void failsPendingChildIfItsRevertedParentLandsAgainAsOtherCommits() throws IOException {
+        history.landNewBranch("parent", "main", Map.of("x/feature", "1", "x/debug", "1"));
+        history.pushCommit("main", "main", Map.of("x/feature", "", "x/debug", ""));
+        history.branches.submitNewBranch("child", "parent", CHILD);
+        history.pushCommit("main", "main", Map.of("x/feature", "1"));
+
+        history.resolveChange("child");
+
+        queue.assertFailed("child", FailureReason.MERGE_CONFLICT, "has applied again");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"edit of the same file", "reverted reapplication"})
+    void landsRevertedParentAgainAfter(String event) throws IOException {
+        String text = createText("key");
+        history.pushCommit("main", "main", Map.of("x/settings", text));
+        history.landNewBranch("parent", "main", Map.of("x/settings", "}\n" + text, "x/feature", "1"));
+        history.pushCommit("main", "main", Map.of("x/settings", text, "x/feature", ""));
+        if (event.equals("reverted reapplication")) {
+            history.pushCommit("main", "main", Map.of("x/feature", "1"));
+            history.pushCommit("main", "main", Map.of("x/feature", ""));
+        } else {
+            history.pushCommit("main", "main", Map.of("x/settings", text + "other {\n}\n"));
+        }
+        history.pushCommit("child", "parent", CHILD);
+
+        assertThat(history.landBranch("child")).containsOnlyKeys("x/settings", "x/feature", "y/child");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checksMergesOfRevertAndOfItsRevert(boolean childDeletesFile) throws IOException {
+        Map<String, String> files = Map.of("x/feature", createText("feature"), "x/debug", "1");
+        history.landNewBranch("parent", "main", files);
+        history.pushCommit("child", "parent", childDeletesFile ? Map.of("x/debug", "") : CHILD);
+        history.pushCommit("main", "main", Maps.transformValues(files, text -> ""));
+        history.pushMerge("child", "child", "main");
+        history.pushCommit("main", "main", files);
+        String merge = history.pushMerge("child", "child", "main");
+
+        if (childDeletesFile) {
+            assertThatThrownBy(() -> history.branches.submitBranch("child")).hasMessageContainingAll(merge, "x/debug");
+        } else {
+            assertThat(history.landBranch("child")).isEqualTo(CHILD);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"recorded", "unrecorded", "followed by landings"})
+    void refusesChildOfSquashedParentThatForcePushRemoved(String forcePush) throws IOException {
+        history.landNewBranch("earlier", "main", Map.of("z/earlier", "1"));
+        String oldTip = remote.resolveRevision("main");
+        String parent = history.landNewBranch("leak", "main", FEATURE);
+        history.pushCommit("child", "leak", CHILD);
+        remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", oldTip);
+        if (!forcePush.equals("unrecorded")) {
+            history.recordMainline();
+        }
+        if (forcePush.equals("followed by landings")) {
+            history.landNewBranch("later", "main", Map.of("z/later", "1"));
+            history.pushMerge("child", "child", "main");
+        }
+
+        assertThatThrownBy(() -> history.branches.submitBranch("child"))
+                .hasMessageContainingAll(parent, "of change leak, which a force-push removed", "x/feature");
+    }
+
+    @Test
+    void landsRemovedStackThatIsSubmittedAgain() throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        history.landNewBranch("parent", "main", FEATURE);
+        history.landNewBranch("child", "parent", CHILD);
+        history.moveMainline(oldTip);
+        remote.getRemoteGit().runCommand("branch", "parent2", "parent");
+        remote.getRemoteGit().runCommand("branch", "child2", "child");
+        history.branches.submitBranch("parent2");
+        history.branches.submitBranch("child2");
+
+        assertThat(history.landBranch("parent2")).isEqualTo(FEATURE);
+        assertThat(history.landBranch("child2")).isEqualTo(CHILD);
+    }
+
     @Test
     void refusesBranchAfterPartialRevertThatNamesItsLanding() throws IOException {
         history.landNewBranch("parent", "main", Map.of("x/a", "a", "x/b", "b"));

@@ -31,6 +31,8 @@ public final class BranchSubmissionManager {
                         : List.copyOf(state.getPendingSubmissions().values()),
                 state.nextSequence,
                 state.getMainline().getCommit(),
+                state.getMainline().getLastRewrite() != null,
+                state.getFinalCount(FinalState.LANDED),
                 state.timeMs,
                 state.rulesVersion);
     }

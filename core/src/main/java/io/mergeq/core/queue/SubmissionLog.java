@@ -17,12 +17,15 @@ public final class SubmissionLog {
      *
      * @param submissions all undecided changes, or null if the reader has an entry of this log
      * @param mainlineCommit null if no leader has read the repository yet
+     * @param mainlineRewritten whether a force-push has ever removed a commit of the mainline
      */
     public record Read(
             Entry lastEntry,
             @Nullable List<Submission> submissions,
             long nextSequence,
             @Nullable String mainlineCommit,
+            boolean mainlineRewritten,
+            long landedCount,
             long timeMs,
             int rulesVersion) {
         /** Returns the {@link #submissions} of a read without a known entry. */

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
+import io.mergeq.git.ModifiedPaths.Diff;
 import io.mergeq.git.SquashedMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +13,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The commits of some branches and of the mainline, from a common ancestor of all their fork points. Immutable. */
 public final class CommitGraph {
-    private static final int COMMIT_FIELD_COUNT = 4;
+    private static final int COMMIT_FIELD_COUNT = 5;
     private static final Splitter ID_SPLITTER = Splitter.on(' ').omitEmptyStrings();
     private static final Pattern NAMED_REVERT = Pattern.compile("This reverts commit ([0-9a-f]{40})");
 
@@ -40,6 +42,7 @@ public final class CommitGraph {
      * One commit. Its parents may be outside the graph.
      *
      * @param author its name, address and time
+     * @param committer its name and address
      * @param change the id in its trailer; null if mergeq did not create it
      * @param listedCommits the commits that its trailers list; empty if release 0.4 or earlier created it
      * @param namedReverts the commits that its message calls reverted
@@ -48,9 +51,20 @@ public final class CommitGraph {
             String id,
             List<String> parents,
             String author,
+            String committer,
+            String message,
             @Nullable ChangeId change,
             List<String> listedCommits,
-            List<String> namedReverts) {}
+            List<String> namedReverts) {
+        /** A cherry-pick, a rebase and a landing keep the author, the time and the subject of {@code original}. */
+        boolean isCopyOf(Commit original) {
+            return author.equals(original.author)
+                    && original.message
+                            .lines()
+                            .limit(1)
+                            .anyMatch(subject -> message.lines().anyMatch(subject::equals));
+        }
+    }
 
     /** An immutable set of the graph's commits. It iterates over parents first. */
     public final class CommitSet implements Iterable<Commit> {
@@ -160,7 +174,7 @@ public final class CommitGraph {
         List<String> revisions = new ArrayList<>(tips);
         revisions.add(mainline);
         findForkPoint(git, mainline, tips).ifPresent(id -> {
-            commits.add(new Commit(id, List.of(), "", null, List.of(), List.of()));
+            commits.add(new Commit(id, List.of(), "", "", "", null, List.of(), List.of()));
             revisions.add("^" + id);
         });
         List<String> fields = git.runWithInput(
@@ -169,7 +183,7 @@ public final class CommitGraph {
                         "-z",
                         "--topo-order",
                         "--reverse",
-                        "--format=%H%x00%P%x00%an <%ae> %at%x00%B",
+                        "--format=%H%x00%P%x00%an <%ae> %at%x00%cn <%ce>%x00%B",
                         "--stdin")
                 .splitFields();
         Lists.partition(fields, COMMIT_FIELD_COUNT).forEach(row -> commits.add(parseCommit(row)));
@@ -204,11 +218,13 @@ public final class CommitGraph {
     }
 
     private static Commit parseCommit(List<String> row) {
-        String message = row.get(3);
+        String message = row.get(4);
         return new Commit(
                 row.get(0),
                 ID_SPLITTER.splitToList(row.get(1)),
                 row.get(2),
+                row.get(3),
+                message,
                 SquashedMessage.findChangeId(message),
                 SquashedMessage.findListedCommits(message),
                 NAMED_REVERT
@@ -233,6 +249,25 @@ public final class CommitGraph {
         BitSet indexes = new BitSet();
         streamIndexes(ids).forEach(indexes::set);
         return new CommitSet(indexes);
+    }
+
+    /** Maps the diff of each later commit that reaches {@code ancestor} to that commit, oldest first. */
+    Map<Diff, Commit> findLaterDiffs(Commit ancestor) {
+        CommitSet descendants = selectCommits(List.of(ancestor.id())).addDescendants();
+        Map<Diff, Commit> commitsByDiff = new LinkedHashMap<>();
+        for (Commit commit : descendants) {
+            // After `git pull`, the ancestor is on the second parent.
+            commit.parents().stream()
+                    .filter(descendants::contains)
+                    .findFirst()
+                    .ifPresent(parent -> commitsByDiff.put(new Diff(parent, commit.id()), commit));
+        }
+        return commitsByDiff;
+    }
+
+    /** Returns the id of the oldest commit. */
+    public String getForkPoint() {
+        return commits.get(0).id();
     }
 
     /** Returns the commits that {@code id} reaches, including itself. */

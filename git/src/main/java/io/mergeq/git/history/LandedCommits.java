@@ -1,12 +1,15 @@
 package io.mergeq.git.history;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitChangeProto;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.ModifiedPaths;
+import io.mergeq.git.ModifiedPaths.Diff;
 import io.mergeq.git.TreeMerger;
 import io.mergeq.git.history.CommitGraph.Commit;
 import io.mergeq.git.history.CommitGraph.CommitSet;
@@ -33,10 +36,14 @@ public final class LandedCommits {
     private final CommitSet mainline;
     private final ChangeLookup history;
     private final RevertFinder reverts;
+    private final ReapplicationFinder reapplications;
     private final Map<String, List<String>> commitsByLanding = new HashMap<>();
 
     /** The landings without a record, each with a commit of a branch that has the same author and time. */
     private final Map<Commit, Commit> unknownLandings = new LinkedHashMap<>();
+
+    /** {@code lastCommit} is the last one in a commit's chain of reverts, or that commit itself. */
+    private record RevertState(boolean reverted, Commit lastCommit) {}
 
     /** Finds a final change. */
     public interface ChangeLookup {
@@ -49,8 +56,8 @@ public final class LandedCommits {
      *
      * @param mainline the ancestors of that commit
      * @param landings maps each landing, also a reverted one, to the commits of the branch that it holds; oldest first
-     * @param mergedLandings maps landings to their commits that the branch merged with them while they were not reverted. Git
-     *     takes the two for one edit, so merging a later revert removes the content of these commits from the branch
+     * @param mergedLandings maps landings, or the reverts of their reverts, to their commits that the branch merged with them while they
+     *     were not reverted. Git takes the two for one edit, so merging a later revert removes the content of these commits from the branch
      */
     public record Branch(
             String head,
@@ -78,6 +85,7 @@ public final class LandedCommits {
         this.mainline = graph.findAncestors(mainlineCommit);
         this.history = history;
         this.reverts = new RevertFinder(mirror, graph);
+        this.reapplications = new ReapplicationFinder(mirror);
     }
 
     public CommitGraph getGraph() {
@@ -103,31 +111,69 @@ public final class LandedCommits {
         for (Map.Entry<Commit, CommitSet> entry : Lists.reverse(List.copyOf(landings.entrySet()))) {
             Commit landing = entry.getKey();
             if (headAncestors.contains(landing.id())) {
-                CommitSet merged = findMergedCommits(landing, entry.getValue(), commits, tipAncestors);
-                mergedLandings.put(landing, merged);
-                unlanded = unlanded.minus(merged);
+                Map<Commit, CommitSet> merged = findMergedCommits(landing, entry.getValue(), commits, tipAncestors);
+                merged.forEach((commit, listed) -> mergedLandings.merge(commit, listed, CommitSet::plus));
+                unlanded = merged.values().stream().reduce(unlanded, CommitSet::minus);
             }
-            if (!unlanded.intersect(entry.getValue()).isEmpty() && !isReverted(landing, tipAncestors, commits)) {
+            if (!unlanded.intersect(entry.getValue()).isEmpty()
+                    && !findRevertState(landing, tipAncestors, commits).reverted()) {
                 unlanded = unlanded.minus(entry.getValue());
             }
         }
         return new Branch(head, tipAncestors, unlanded, landings, mergedLandings);
     }
 
-    /** Returns the {@code listed} commits that one of {@code branchCommits} reaches together with {@code landing}, unreverted. */
-    private CommitSet findMergedCommits(
+    /**
+     * Returns the {@code listed} commits that one of {@code branchCommits} reaches together with {@code landing}, unreverted. The key
+     * is the commit that last added their content.
+     */
+    private Map<Commit, CommitSet> findMergedCommits(
             Commit landing, CommitSet listed, CommitSet branchCommits, CommitSet tipAncestors) throws GitException {
-        CommitSet merged = graph.selectCommits(List.of());
+        Map<Commit, CommitSet> merged = new HashMap<>();
         for (Commit commit :
                 graph.selectCommits(List.of(landing.id())).addDescendants().intersect(branchCommits)) {
-            if (commit.parents().size() > 1 && !merged.equals(listed)) {
+            if (commit.parents().size() > 1 && !listed.equals(merged.get(landing))) {
                 CommitSet ancestors = graph.findAncestors(commit.id());
-                if (!isReverted(landing, ancestors.intersect(tipAncestors), branchCommits)) {
-                    merged = merged.plus(listed.intersect(ancestors));
+                RevertState state = findRevertState(landing, ancestors.intersect(tipAncestors), branchCommits);
+                if (!state.reverted()) {
+                    merged.merge(state.lastCommit(), listed.intersect(ancestors), CommitSet::plus);
                 }
             }
         }
         return merged;
+    }
+
+    /**
+     * Throws if {@code ownCommits} of {@code branch} were reverted, and another commit has applied some of their edits again. The
+     * history does not tell whether that commit replaces them, and omits the other edits on purpose.
+     */
+    public void requireNoReapplication(Branch branch, CommitSet ownCommits) throws GitException {
+        CommitSet branchCommits = graph.findAncestors(branch.head()).minus(branch.mainline());
+        for (Map.Entry<Commit, CommitSet> entry : branch.landings().entrySet()) {
+            Commit landing = entry.getKey();
+            CommitSet listed = entry.getValue().intersect(ownCommits);
+            if (listed.isEmpty()) {
+                continue;
+            }
+            RevertState state = findRevertState(landing, branch.mainline(), branchCommits);
+            Map<Diff, Commit> candidates = Maps.filterValues(
+                    graph.findLaterDiffs(state.lastCommit()),
+                    commit -> state.reverted() && branch.mainline().contains(commit.id()));
+            for (Commit commit : reapplications.findReapplications(landing, listed, candidates)) {
+                if (!branch.landings().containsKey(commit)
+                        && !findRevertState(commit, branch.mainline(), branchCommits)
+                                .reverted()) {
+                    throw new UnclearContentException("contains the reverted commit "
+                            + listed.listIds().get(0) + ", some of whose edits commit " + commit.id()
+                            + " has applied again (" + formatPaths(landing) + ")");
+                }
+            }
+        }
+    }
+
+    private String formatPaths(Commit commit) throws GitException {
+        return ModifiedPaths.formatPaths(
+                ModifiedPaths.listPaths(mirror.getGit(), commit.parents().get(0), commit.id()));
     }
 
     /** Throws if a landing without a record may hold one of {@code ownCommits}, and is not one of {@code pendingIds}. */
@@ -142,41 +188,48 @@ public final class LandedCommits {
     }
 
     /**
-     * Returns whether {@code visible} has a revert of {@code commit} that is not itself reverted. A landing of some of {@code
+     * Finds whether {@code visible} has a revert of {@code commit} that is not itself reverted. A landing of some of {@code
      * branchCommits} is no revert, because the branch has that edit too.
      */
-    private boolean isReverted(Commit commit, CommitSet visible, CommitSet branchCommits) throws GitException {
-        return isReverted(commit, /* removesContent= */ false, visible, branchCommits, new HashMap<>());
+    private RevertState findRevertState(Commit commit, CommitSet visible, CommitSet branchCommits) throws GitException {
+        return findRevertState(commit, null, visible, branchCommits, new HashMap<>());
     }
 
-    /** {@code removesContent} is true if {@code commit} is itself a revert. Its own revert often includes a fix, so it may be inexact. */
-    private boolean isReverted(
+    /** {@code removal} is the diff of {@code commit} if that removes content. Its revert often includes a fix, so it may be inexact. */
+    private RevertState findRevertState(
             Commit commit,
-            boolean removesContent,
+            @Nullable Diff removal,
             CommitSet visible,
             CommitSet branchCommits,
-            Map<String, Boolean> resultsByRevert)
+            Map<String, RevertState> statesByRevert)
             throws GitException {
+        Commit lastCommit = commit;
         for (RevertFinder.Revert revert : reverts.findReverts(commit)) {
             String id = revert.commit().id();
             if (!visible.contains(id) || branchCommits.containsAny(listCommits(revert.commit()))) {
                 continue;
             }
-            Boolean undone = resultsByRevert.get(id);
-            if (undone == null) {
-                undone = isReverted(
-                        revert.commit(), !removesContent, visible, graph.selectCommits(List.of()), resultsByRevert);
-                resultsByRevert.put(id, undone);
+            RevertState state = statesByRevert.get(id);
+            if (state == null) {
+                state = findRevertState(
+                        revert.commit(),
+                        removal == null ? revert.diff() : null,
+                        visible,
+                        graph.selectCommits(List.of()),
+                        statesByRevert);
+                statesByRevert.put(id, state);
             }
-            if (!undone) {
-                if (!revert.exact() && !(removesContent && reverts.restoresAllPaths(commit, revert.commit()))) {
+            lastCommit = state.lastCommit();
+            if (!state.reverted()) {
+                if (!revert.exact() && (removal == null || !reapplications.restoresAllEdits(removal, revert.diff()))) {
                     throw new UnclearContentException("contains landed commits whose state is unknown: commit " + id
-                            + " names commit " + commit.id() + " as reverted, but is not its exact revert");
+                            + " names commit " + commit.id() + " as reverted, but is not its exact revert ("
+                            + formatPaths(commit) + ")");
                 }
-                return true;
+                return new RevertState(true, lastCommit);
             }
         }
-        return false;
+        return new RevertState(false, lastCommit);
     }
 
     /** Returns the commits that {@code commit} has landed. */

@@ -1,7 +1,10 @@
 package io.mergeq.git.history;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import io.mergeq.git.Git;
@@ -12,35 +15,82 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** The hash codes of the lines that a diff adds and removes, in all its files. */
-record LineChanges(Multiset<Integer> added, Multiset<Integer> removed) {
+/** The hash codes of the lines that a diff adds and removes, in all its files and in each of its hunks. */
+record LineChanges(Multiset<Integer> added, Multiset<Integer> removed, ListMultimap<String, Hunk> hunksByFile) {
+    static final int MAX_DIFFS_PER_COMMAND = 200;
+
     private static final int MAX_PATCH_BYTES = 32 << 20;
     private static final Pattern COMMIT_ID = Pattern.compile("[0-9a-f]{40}");
+
+    /** Omits the lines without a letter or digit, which unrelated edits share. A binary file's line is its object ids. */
+    record Hunk(Multiset<Integer> added, Multiset<Integer> removed) {
+        Hunk() {
+            this(HashMultiset.create(), HashMultiset.create());
+        }
+
+        boolean containsLines(Hunk other) {
+            return !(other.added.isEmpty() && other.removed.isEmpty())
+                    && Multisets.containsOccurrences(added, other.added)
+                    && Multisets.containsOccurrences(removed, other.removed);
+        }
+    }
 
     /** Returns one element for each of {@code diffs}, or none if their patches are too large to read. */
     static List<LineChanges> readChanges(Git git, List<ModifiedPaths.Diff> diffs) throws GitException {
         String patches;
         try {
             patches = git.withOutputLimit(MAX_PATCH_BYTES)
-                    .runWithInput(ModifiedPaths.formatDiffs(diffs), "diff-tree", "--stdin", "--always", "-p", "-U0")
+                    .runWithInput(
+                            ModifiedPaths.formatDiffs(diffs),
+                            "diff-tree",
+                            "--stdin",
+                            "--always",
+                            "-p",
+                            "-U0",
+                            "--full-index")
                     .output();
         } catch (OutputLimitException e) {
             return List.of();
         }
+        return parsePatches(patches);
+    }
+
+    private static List<LineChanges> parsePatches(String patches) {
         List<LineChanges> changes = new ArrayList<>();
-        boolean inHunk = false;
+        String fileHeader = "";
+        String objectIds = "";
+        Hunk hunk = null;
         for (String line : Splitter.on('\n').split(patches)) {
-            if (inHunk && (line.startsWith("+") || line.startsWith("-"))) {
+            if (hunk != null && (line.startsWith("+") || line.startsWith("-"))) {
                 LineChanges last = changes.get(changes.size() - 1);
-                (line.startsWith("+") ? last.added : last.removed)
-                        .add(line.substring(1).hashCode());
+                int hashCode = line.substring(1).hashCode();
+                (line.startsWith("+") ? last.added : last.removed).add(hashCode);
+                if (line.chars().anyMatch(Character::isLetterOrDigit)) {
+                    (line.startsWith("+") ? hunk.added : hunk.removed).add(hashCode);
+                }
             } else if (COMMIT_ID.matcher(line).matches()) {
-                changes.add(new LineChanges(HashMultiset.create(), HashMultiset.create()));
-            } else {
-                inHunk = line.startsWith("@@") || line.startsWith("\\");
+                changes.add(new LineChanges(HashMultiset.create(), HashMultiset.create(), ArrayListMultimap.create()));
+            } else if (line.startsWith("diff ")) {
+                fileHeader = line;
+                hunk = null;
+            } else if (line.startsWith("index ")) {
+                objectIds = line;
+            } else if (line.startsWith("@@") || line.startsWith("Binary files ")) {
+                hunk = new Hunk();
+                changes.get(changes.size() - 1).hunksByFile.put(fileHeader, hunk);
+                if (!line.startsWith("@@")) {
+                    hunk.added.add(objectIds.hashCode());
+                }
             }
         }
         return changes;
+    }
+
+    /** Returns whether a hunk of this diff has all lines of some hunk of {@code other} in the same file. */
+    boolean containsAnyHunk(LineChanges other) {
+        return other.hunksByFile.entries().stream()
+                .anyMatch(entry -> hunksByFile.get(entry.getKey()).stream()
+                        .anyMatch(hunk -> hunk.containsLines(entry.getValue())));
     }
 
     /** Returns whether {@code other} adds every line that this diff adds and does not merely move. */
@@ -54,6 +104,6 @@ record LineChanges(Multiset<Integer> added, Multiset<Integer> removed) {
     }
 
     private LineChanges swapSides() {
-        return new LineChanges(removed, added);
+        return new LineChanges(removed, added, ImmutableListMultimap.of());
     }
 }

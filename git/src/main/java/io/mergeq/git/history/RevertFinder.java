@@ -9,7 +9,6 @@ import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.ModifiedPaths.Diff;
 import io.mergeq.git.TreeMerger;
 import io.mergeq.git.history.CommitGraph.Commit;
-import io.mergeq.git.history.CommitGraph.CommitSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,8 +24,6 @@ import java.util.stream.Stream;
  * {@code git revert} gives. Anything else is an edit. Not thread-safe.
  */
 final class RevertFinder {
-    private static final int MAX_DIFFS_PER_COMMAND = 200;
-
     private final Mirror mirror;
     private final TreeMerger merger;
     private final CommitGraph graph;
@@ -35,7 +32,7 @@ final class RevertFinder {
     private final Map<Diff, Optional<LineChanges>> lineChanges = new HashMap<>();
 
     /** A {@code commit} that is not {@code exact} names the reverted commit, but has another tree. */
-    record Revert(Commit commit, boolean exact) {}
+    record Revert(Commit commit, Diff diff, boolean exact) {}
 
     RevertFinder(Mirror mirror, CommitGraph graph) {
         this.mirror = mirror;
@@ -53,26 +50,8 @@ final class RevertFinder {
         return reverts;
     }
 
-    /** Returns whether {@code revert} reverted a single commit, and {@code later} modifies each of its paths again. */
-    boolean restoresAllPaths(Commit revert, Commit later) throws GitException {
-        List<Set<String>> paths = ModifiedPaths.readPaths(
-                mirror.getGit(),
-                Lists.transform(
-                        List.of(revert, later),
-                        commit -> new Diff(commit.parents().get(0), commit.id())));
-        return Set.copyOf(revert.namedReverts()).size() <= 1 && paths.get(1).containsAll(paths.get(0));
-    }
-
     private List<Revert> searchDescendants(Commit reverted) throws GitException {
-        CommitSet descendants = graph.selectCommits(List.of(reverted.id())).addDescendants();
-        Map<Diff, Commit> candidates = new LinkedHashMap<>();
-        for (Commit commit : descendants) {
-            // After `git pull`, the reverted commit is on the second parent.
-            commit.parents().stream()
-                    .filter(descendants::contains)
-                    .findFirst()
-                    .ifPresent(parent -> candidates.put(new Diff(parent, commit.id()), commit));
-        }
+        Map<Diff, Commit> candidates = graph.findLaterDiffs(reverted);
         Diff revertedDiff = new Diff(reverted.parents().get(0), reverted.id());
         readPathDigests(revertedDiff, candidates.keySet());
         candidates
@@ -87,9 +66,9 @@ final class RevertFinder {
             if (commit.namedReverts().contains(reverted.id())) {
                 boolean exact = isExactRevert(diff, readNamedDiffs(commit.namedReverts(), diff.base()))
                         || isExactRevert(diff, List.of(revertedDiff));
-                reverts.add(new Revert(commit, exact));
+                reverts.add(new Revert(commit, diff, exact));
             } else if (mayRevert(diff, revertedDiff) && isExactRevert(diff, List.of(revertedDiff))) {
-                reverts.add(new Revert(commit, true));
+                reverts.add(new Revert(commit, diff, true));
             }
         }
         return reverts;
@@ -168,6 +147,6 @@ final class RevertFinder {
                 Stream.concat(Stream.of(revertedDiff), candidates.stream())
                         .filter(diff -> !candidates.isEmpty() && !readDiffs.contains(diff))
                         .toList(),
-                MAX_DIFFS_PER_COMMAND);
+                LineChanges.MAX_DIFFS_PER_COMMAND);
     }
 }

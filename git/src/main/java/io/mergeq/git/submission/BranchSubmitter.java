@@ -85,7 +85,7 @@ public final class BranchSubmitter {
     public void warmUpCaches(String mainlineCommit) throws IOException {
         mainlineIds.advanceTip(mainlineCommit);
         FetchedBranch branch = reader.readBranch("HEAD", new BranchFetcher.Tips(mainlineCommit, mainlineCommit));
-        LandedChanges landed = new LandedChanges(mirror, queue, branch, mainlineCommit);
+        LandedChanges landed = new LandedChanges(mirror, queue, commitOptions, updateIndex(), branch);
         BranchStack stack = BranchStack.computeStack(branch, null, List.of(), landed);
         targets.analyzeDiff(mainlineCommit, mainlineCommit).computeImpact(Map.of(), maxTargetCount);
         analyzer.analyzeBranch(new BranchRequest(ChangeId.MAINLINE, "HEAD", "", false), branch, stack, landed, 0)
@@ -176,7 +176,7 @@ public final class BranchSubmitter {
         if (commitOptions.mergesCommits()) {
             reader.requireNoReservedTrailer(branch);
         }
-        LandedChanges landed = new LandedChanges(mirror, queue, branch, queueMainline);
+        LandedChanges landed = new LandedChanges(mirror, queue, commitOptions, state, branch);
         recordDirectPush(branch.mainlineCommit(), queueMainline, landed);
         BranchStack stack = BranchStack.computeStack(
                 branch,

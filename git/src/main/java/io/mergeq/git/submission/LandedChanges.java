@@ -3,8 +3,8 @@ package io.mergeq.git.submission;
 import com.google.common.collect.Lists;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.queue.SubmissionLog;
+import io.mergeq.git.CommitOptions;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
@@ -28,6 +28,7 @@ final class LandedChanges {
     private final SubmissionQueue queue;
     private final String mainlineBeforeFetch;
     private final String fetchedMainline;
+    private final RemovedLandings removedLandings;
     private final LandedCommits landedCommits;
     private final LandedCommits.Branch commits;
 
@@ -40,14 +41,16 @@ final class LandedChanges {
     private List<AcceptedBranch> laterChanges = List.of();
     private String queueMainline;
 
-    /** Reads the fetched mainline. {@code queueMainline} was the queue's mainline before the fetch of {@code branch}. */
-    LandedChanges(Mirror mirror, SubmissionQueue queue, FetchedBranch branch, String queueMainline)
+    /** Reads the fetched mainline. {@code state} was read before the fetch of {@code branch}. */
+    LandedChanges(
+            Mirror mirror, SubmissionQueue queue, CommitOptions options, SubmissionLog.Read state, FetchedBranch branch)
             throws GitException {
         this.mirror = mirror;
         this.queue = queue;
         this.fetchedMainline = branch.mainlineCommit();
-        this.mainlineBeforeFetch = queueMainline;
-        this.queueMainline = queueMainline;
+        this.mainlineBeforeFetch = Objects.requireNonNullElse(state.mainlineCommit(), fetchedMainline);
+        this.queueMainline = mainlineBeforeFetch;
+        this.removedLandings = new RemovedLandings(mirror, queue, options, state, branch);
         String head = branch.tip().id();
         landedCommits = new LandedCommits(mirror, fetchedMainline, List.of(head), queue::findFinalChange);
         commits = landedCommits.classifyCommits(head, fetchedMainline, List.of());
@@ -123,20 +126,17 @@ final class LandedChanges {
                 graph.selectCommits(Lists.transform(stack.ownCommits(), FetchedBranch.Commit::id));
         landedCommits.requireKnownLandings(
                 ownCommits, Set.copyOf(Lists.transform(stack.ancestors(), AcceptedBranch::getId)));
+        removedLandings.requireNoRemovedCommits(
+                commits.landings().values().stream().reduce(ownCommits, CommitGraph.CommitSet::minus),
+                graph.getForkPoint());
         for (CommitGraph.Commit commit : ownCommits) {
-            // Its author may not know of the force-push, whose purpose may have been to remove a secret.
-            if (isRecordedLanding(commit)) {
-                throw new InvalidBranchException(
-                        name,
-                        "contains commit " + commit.id() + " of change " + commit.change()
-                                + ", which a force-push removed from the mainline; rebase your own commits onto the mainline");
-            }
             CommitGraph.Commit landing = forgottenLandings.get(commit.id());
             if (landing != null) {
                 throw new InvalidBranchException(
                         name, "contains the reverted commit " + commit.id() + ", which " + describeLanding(landing));
             }
         }
+        landedCommits.requireNoReapplication(commits, ownCommits);
         return BaseCalculator.createChange(mirror, graph, name, commits, ownCommits);
     }
 
@@ -164,13 +164,6 @@ final class LandedChanges {
                 laterIds.stream().flatMap(id -> findLandedChange(id).stream()).toList();
         queueMainline = mainline;
         return laterChanges.size() == laterIds.size();
-    }
-
-    private boolean isRecordedLanding(CommitGraph.Commit commit) {
-        FinalChange change = commit.change() == null ? null : queue.findFinalChange(commit.change());
-        return change != null
-                && change.outcome().verdict() instanceof Verdict.Landed landed
-                && commit.id().equals(landed.commit());
     }
 
     private Optional<AcceptedBranch> findLandedChange(ChangeId id) {

@@ -9,6 +9,7 @@ import io.mergeq.core.queue.SubmissionLog;
 import io.mergeq.git.GitException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated queue, as branch submission uses it. Methods block, and throw an unchecked exception without a quorum. */
@@ -23,6 +24,9 @@ public interface SubmissionQueue {
 
     /** Returns up to {@code limit} of the most recently resolved changes. */
     List<FinalChange> listRecentFinalChanges(int limit);
+
+    /** Reads the landed changes on demand, newest first. */
+    Stream<FinalChange> streamLandedChanges();
 
     /** Finds a recent intent that ends with {@code tipCommit}. It may miss one that precedes the latest direct push. */
     Optional<LandingIntent> findIntent(String tipCommit);

@@ -88,6 +88,26 @@ class BranchStackTest {
     }
 
     @Test
+    void excludesSquashedParentFromBranchWithTwoMergeBases() throws IOException {
+        String earlyTopic = remote.createBranch("early", Map.of("early", "1")).commit();
+        queue.submitNewBranch("parent", "main", Map.of("parent", "1"));
+        queue.landChange("parent");
+        String lateTopic = remote.createBranch("late", Map.of("late", "1")).commit();
+        for (String name : List.of("main", "parent")) {
+            remote.checkOutRevision(name);
+            remote.getCloneGit().runCommand("merge", earlyTopic, lateTopic);
+            remote.commitAndPush(name, "Use both topics");
+        }
+        queue.pushToMainline(Map.of("parent", "edited", "early", "edited"));
+
+        assertThat(queue.submitNewBranch("child", "parent", Map.of("late", "2"))
+                        .change()
+                        .mergeBases())
+                .containsExactlyInAnyOrder(earlyTopic, lateTopic);
+        assertThat(queue.landChange("child")).containsExactly("late");
+    }
+
+    @Test
     void stacksPullRequestOnItsBaseWithoutSharedCommit() throws IOException {
         queue.submitNewBranch("parent", "main", Map.of("parent", "1"));
         String commit = remote.createBranch("child", Map.of("child", "1")).commit();

@@ -42,6 +42,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The production state machine and submitter on a real remote. Changes land without builds. */
@@ -197,6 +198,12 @@ final class TestQueue implements SubmissionQueue {
                 .limit(limit)
                 .map(id -> Objects.requireNonNull(history.findChange(id)))
                 .toList();
+    }
+
+    @Override
+    public synchronized Stream<FinalChange> streamLandedChanges() {
+        return Lists.reverse(List.copyOf(history.getChanges())).stream()
+                .filter(change -> change.outcome().isLanded());
     }
 
     @Override
