@@ -3,7 +3,12 @@
 A model that reviewed the [rules for landed content](landed-content.md) found it. A change lands after a backup, a force-push removes
 it, and the backup is restored. A branch that still contains the removed commit then lands its content again.
 
-**Cause.** `LandedChanges.isRecordedLanding` refuses such a branch only if the queue's history names that commit.
+**Cause.** The branch was refused only if the queue's history named that commit.
 
-**Open.** It was found too late for a fix. Refusing every own commit with a change id would close it, but would also refuse a
-cherry-pick of a landed commit, which is the remedy for other refusals. A test of the committer could tell the two apart.
+**Fix.** `RemovedLandings` also refuses an own commit that has a change id and the queue's committer. A cherry-pick, which is the
+remedy, has another committer.
+
+**Cost.** A branch that merges the landings of another repository's queue with the same committer is refused too. `git merge --squash`
+gives the same landed commit.
+
+**Test.** `RestoredQueueTest.refusesForgottenLandingThatForcePushRemovedButNotItsCherryPick`.

@@ -28,6 +28,8 @@ The code is in `io.mergeq.git.history`. A model in Python tested the rules first
 4. **The author's merges are checked**, because git made them without that ancestry.
 5. **The own commits are computed again before the push** (`OwnDiffCheck`). If that gives another tree, the change fails; after a
    force-push it is held. A union file may gain only lines of the own diff.
+6. **Ambiguous evidence is refused**: a reverted commit whose edits [another commit repeats](bug-git-child-relands-replaced-parent.md),
+   and a commit of a landed change that [a force-push removed](bug-git-child-of-removed-parent.md).
 
 ## Choices
 
@@ -82,5 +84,8 @@ a rolling upgrade from 7c3a4259 with 42 landings, and a restore of its backup.
 
 - A partial revert that does not name the landing is an edit. Deleting a landing's only file is a revert.
 - As in git, one edit in two different commits can apply twice. That includes a child of a parent that was amended before it landed.
-- If a reverted change lands again as other commits with other content, a child of its old commits lands those again.
-- A child of a squashed parent that is submitted after a force-push removed that parent lands the parent's commits too.
+- A new commit that applies a reverted change again in other files, with another author time, looks unrelated. A child of the old
+  commits lands those too.
+- A commit that was pushed directly and removed by a force-push is an ordinary commit of a later branch. The usual case is an
+  accidental push, whose author then submits it.
+- If a restore has lost a change's record and a force-push has removed its squashed commit, nothing shows that it ever landed.

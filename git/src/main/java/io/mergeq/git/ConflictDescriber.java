@@ -34,9 +34,9 @@ record ConflictDescriber(Mirror mirror, TreeMerger merger) {
                 "--max-count=" + MAX_TRIAL_MERGES,
                 "--format=%H%x00%(trailers:key=Mergeq-Change-Id)",
                 "--stdin");
-        // Unlike an argument, standard input does not depend on the locale's encoding.
+        // Unlike an argument, standard input does not depend on the locale's encoding. Git strips LF and CRLF.
         String input = paths.stream()
-                .filter(path -> !path.contains("\n"))
+                .filter(path -> !path.contains("\n") && !path.endsWith("\r"))
                 .map(path -> path + "\n")
                 .collect(Collectors.joining("", change.commit() + ".." + tip + "\n--\n", ""));
         List<String> fields =

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ public final class Git {
 
     /** The inherited variables that say how to reach a remote. Every other {@code GIT_} variable is removed. */
     private static final Pattern TRANSPORT_VARIABLE = Pattern.compile("GIT_(SSH|SSL|PROXY|HTTP|ASKPASS|CONFIG_).*");
+
+    /** The exit statuses after SIGHUP, SIGINT, SIGKILL and SIGTERM. They say nothing about the repository. */
+    private static final Set<Integer> KILLED_STATUSES = Set.of(129, 130, 137, 143);
 
     private static final List<String> FIXED_OPTIONS = List.of(
             "--literal-pathspecs",
@@ -157,7 +161,7 @@ public final class Git {
         return runUnchecked(input, List.of(arguments)).requireSuccess();
     }
 
-    /** Runs git with {@code input} on standard input, and returns its result whatever its exit status. */
+    /** Runs git with {@code input} on standard input, and returns its result whatever its exit status, unless it was killed. */
     public GitResult runUnchecked(String input, List<String> arguments) throws GitException {
         ProcessBuilder builder = createProcessBuilder(arguments);
         String subcommand = arguments.get(0);
@@ -170,6 +174,9 @@ public final class Git {
                         () -> createProcessBuilder(List.of("ls-remote", "--heads", Mirror.REMOTE)));
         GitResult result = GitProcess.runProcess(builder, subcommand, input, timeout, maxOutputBytes, monitor);
         resultCheck.checkResult(result);
+        if (KILLED_STATUSES.contains(result.exitStatus())) {
+            throw result.toException();
+        }
         return result;
     }
 

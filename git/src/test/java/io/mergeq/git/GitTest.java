@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +30,14 @@ class GitTest {
                 .until(() -> ProcessHandle.of(pid)
                         .flatMap(process -> process.info().command())
                         .isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"KILL", "TERM"})
+    void killedCommandGivesNoResult(String signal) {
+        Git git = new Git(directory).withCommandPrefix(List.of("sh", "-c", "kill -" + signal + " $$"));
+
+        assertThatThrownBy(() -> git.runUnchecked("", List.of("version"))).isInstanceOf(GitException.class);
     }
 
     @Test

@@ -190,19 +190,35 @@ class OwnDiffTest {
     }
 
     /** Git 2.39 aborts on this merge, and later versions report a conflict. */
-    @Test
-    void failsOnlyChangeWhoseMergeCrashesGit() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsOnlyChangeWhoseMergeCrashesGit(boolean isPending) throws IOException {
         String legacy = createText("legacy");
         String text = createText("text");
         history.pushCommit("main", "main", Map.of("x/main", "main", "x/legacy", legacy, "z/text", text));
         history.pushCommit("move", "main", Map.of("x/legacy", "", "z/legacy", legacy));
-        history.branches.submitBranch("move");
+        if (isPending) {
+            history.branches.submitBranch("move");
+        }
         history.pushCommit("main", "main", Map.of("x/legacy", "", "z/text", "", "x/text", text));
+        if (!isPending) {
+            history.branches.submitBranch("move");
+        }
 
         history.resolveChange("move");
 
         queue.assertFailed("move", FailureReason.MERGE_CONFLICT, "merge");
         assertOnlyChildLands("main");
+    }
+
+    @Test
+    void reportsConflictInFileNamedCarriageReturn() throws IOException {
+        history.branches.submitNewBranch("branch", "main", Map.of("\r", "1"));
+        history.pushCommit("main", "main", Map.of("\r", "2"));
+
+        history.resolveChange("branch");
+
+        queue.assertFailed("branch", FailureReason.MERGE_CONFLICT, "merge conflict");
     }
 
     @Test

@@ -14,36 +14,56 @@ import io.mergeq.git.submission.InvalidBranchException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs stacks, renames, union merges, merges of the mainline, reverts, force-pushes and restores through submission, builds and
- * landing, and compares each result with a {@link ContentOracle}.
+ * landing, and compares each result with a {@link ContentOracle} and a {@link ProvenanceOracle}.
  */
 class RandomHistoryTest {
     private static final int ACTION_COUNT = 70;
+
+    /** The events that preceded a checked landing, in any seed. */
+    private static final Set<Event> COVERED_EVENTS = ConcurrentHashMap.newKeySet();
 
     private final LandingFixture queue;
     private final OwnDiffFixture history;
     private final ModelRepository repository;
     private final ContentOracle oracle;
+    private final ProvenanceOracle provenance;
+    private final Set<Event> events = EnumSet.noneOf(Event.class);
     private final List<Commit> heads = new ArrayList<>();
     private final Map<String, Submitted> changes = new LinkedHashMap<>();
     private RandomGenerator random;
     private Commit tip;
     private LandingFixture.Backup backup;
     private int serial;
+
+    private enum Event {
+        STACK,
+        SQUASHED_PARENT,
+        RENAME,
+        UNION_EDIT,
+        MERGE_OF_MAINLINE,
+        REVERT,
+        PARTIAL_REAPPLICATION,
+        FORCE_PUSH,
+        RESTORE
+    }
 
     /** A change with its expected {@code ownCommits}, and the {@code mainline} at its submission. */
     private record Submitted(Commit head, Set<String> ownCommits, Commit mainline) {}
@@ -53,6 +73,12 @@ class RandomHistoryTest {
         history = new OwnDiffFixture(queue);
         repository = new ModelRepository(queue.remote.getRemoteGit());
         oracle = new ContentOracle(repository);
+        provenance = new ProvenanceOracle(repository);
+    }
+
+    @AfterAll
+    static void checkCoverage() {
+        assertThat(COVERED_EVENTS).containsExactlyInAnyOrder(Event.values());
     }
 
     static IntStream listSeeds() {
@@ -82,8 +108,10 @@ class RandomHistoryTest {
                 mergeBranch();
             } else if (choice < 79) {
                 submitHead(chooseHead());
-            } else if (choice < 86) {
+            } else if (choice < 83) {
                 pushCommit(createEdit(tip));
+            } else if (choice < 86) {
+                reapplyOneEdit();
             } else if (choice < 93) {
                 revertStep();
             } else if (choice < 95) {
@@ -189,18 +217,42 @@ class RandomHistoryTest {
                 submitHead(revert);
             } else {
                 pushCommit(revert);
+                events.add(Event.REVERT);
             }
         }
     }
 
+    /** Pushes one of several edits that the mainline has lost, or else any edit. */
+    private void reapplyOneEdit() throws IOException {
+        for (ContentOracle.Step step : oracle.listSteps(tip.ancestors())) {
+            for (Map.Entry<Element, Edit> entry : step.edits().entrySet()) {
+                Edit edit = entry.getValue();
+                Map<Element, String> state = new TreeMap<>(tip.state());
+                if (step.edits().size() > 1
+                        && undoEdits(
+                                state,
+                                Map.of(
+                                        entry.getKey(),
+                                        new Edit(/* oldValue= */ edit.newValue(), /* newValue= */ edit.oldValue())))) {
+                    pushCommit(repository.writeCommit(List.of(tip.id()), tip.id(), state, "Apply again"));
+                    events.add(Event.PARTIAL_REAPPLICATION);
+                    return;
+                }
+            }
+        }
+        pushCommit(createEdit(tip));
+    }
+
     private void pushCommit(Commit commit) throws IOException {
         oracle.recordStep(commit, Set.of());
+        provenance.recordPush(commit);
         moveMainline(commit);
     }
 
     private void removeLastStep() throws IOException {
         if (!oracle.listSteps(tip.ancestors()).isEmpty()) {
             moveMainline(repository.getCommit(tip.parents().get(0)));
+            events.add(Event.FORCE_PUSH);
         }
     }
 
@@ -216,6 +268,8 @@ class RandomHistoryTest {
         }
         backup.restoreQueue();
         backup = null;
+        provenance.recordRestore();
+        events.add(Event.RESTORE);
         history.recordMainline();
         assertThat(queue.remote.listLandedChangeIds()).allMatch(id -> queue.getChange(id) == null);
     }
@@ -268,6 +322,7 @@ class RandomHistoryTest {
         }
         Submitted change = changes.get(id);
         Commit landing = repository.readCommit(landed.commit());
+        provenance.checkResult(landing.state(), change.head(), change.mainline(), tip);
         oracle.checkLanding(landing, change.head(), change.ownCommits());
         oracle.checkLanding(landing, change.head(), findUnlandedCommits(change));
         assertThat(Sets.intersection(
@@ -276,7 +331,34 @@ class RandomHistoryTest {
                 .as("commits that a force-push removed")
                 .isEmpty();
         oracle.recordStep(landing, change.ownCommits());
+        provenance.recordLanding(landing, change.head());
+        recordCoverage(id, change);
         tip = landing;
+    }
+
+    private void recordCoverage(String id, Submitted change) {
+        if (queue.history.findChange(new ChangeId(id)).outcome().spec().parent() != null) {
+            events.add(Event.STACK);
+        }
+        for (Commit commit :
+                repository.sortCommits(Sets.difference(change.head().ancestors(), tip.ancestors()))) {
+            if (!change.ownCommits().contains(commit.id())) {
+                events.add(Event.SQUASHED_PARENT);
+            } else if (commit.parents().size() > 1
+                    && tip.ancestors().contains(commit.parents().get(1))) {
+                events.add(Event.MERGE_OF_MAINLINE);
+            }
+            repository.getEdits(commit).forEach((key, edit) -> {
+                if (key.file().equals(ModelRepository.LOG)) {
+                    events.add(Event.UNION_EDIT);
+                } else if (key.index() == ModelRepository.PATH_INDEX
+                        && edit.oldValue() != null
+                        && edit.newValue() != null) {
+                    events.add(Event.RENAME);
+                }
+            });
+        }
+        COVERED_EVENTS.addAll(events);
     }
 
     private Set<String> findUnlandedCommits(Submitted change) {
@@ -296,6 +378,7 @@ class RandomHistoryTest {
         } else if (message.contains("of another change, which")) {
             assertThat(findUnlandedCommits(change)).as(id + ": " + message).isNotEqualTo(change.ownCommits());
         } else if (failure.reason() == FailureReason.EMPTY_DIFF && !message.contains("no record")) {
+            provenance.checkResult(tip.state(), change.head(), change.mainline(), tip);
             Commit emptyLanding = new Commit(id, List.of(tip.id()), "", tip.state(), Set.of());
             oracle.checkLanding(emptyLanding, change.head(), findUnlandedCommits(change));
         }

@@ -16,6 +16,7 @@ import io.mergeq.core.queue.VerdictRules;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitChangeProto;
+import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -364,6 +365,22 @@ class RevertedContentTest {
         assertThat(queue.getChange("child").getHoldReason()).isEqualTo(HoldReason.REWRITE_CONFLICT);
         history.moveMainline(removedTip);
         assertThat(history.landBranch("child")).isEqualTo(CHILD);
+    }
+
+    @Test
+    void landingIsNoDirectPushWhileRewriteConflictIsHeldWithoutTargetsFile() throws IOException {
+        String oldTip = history.pushCommit("main", "main", Map.of(TargetAnalyzer.TARGETS_FILE, ""));
+        history.landNewBranch("leak", "main", FEATURE);
+        history.branches.submitNewBranch("held", "leak", CHILD);
+        history.moveMainline(oldTip);
+        history.branches.submitNewBranch("first", "main", Map.of("z/first", "1"));
+        queue.runBuilds("first");
+
+        queue.runLander();
+
+        assertThat(remote.listLandedChangeIds()).containsExactly("first");
+        assertThat(queue.getChange("held").getHoldReason()).isEqualTo(HoldReason.REWRITE_CONFLICT);
+        assertThat(queue.getMainline().isVerified()).isTrue();
     }
 
     @Test

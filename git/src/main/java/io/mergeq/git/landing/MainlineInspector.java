@@ -184,12 +184,16 @@ public final class MainlineInspector {
                 inspectedChanges.add(change.getId());
             }
             TargetImpact impact = diff == null ? null : computeMainlineImpact(diff, submissions);
+            // Without a known graph, even an empty diff has all targets.
+            boolean hasSameTree = diff != null && mirror.readTreeId(oldCommit).equals(mirror.readTreeId(commit));
             return new MainlineUpdate(
                     oldCommit,
                     commit,
                     rewritten,
-                    impact == null ? List.of(ChangeSpec.ALL_TARGETS) : addLandedTargets(impact.targets(), submissions),
-                    impact == null || impact.extendsGraph(),
+                    impact == null
+                            ? List.of(ChangeSpec.ALL_TARGETS)
+                            : addLandedTargets(hasSameTree ? List.of() : impact.targets(), submissions),
+                    impact == null || (!hasSameTree && impact.extendsGraph()),
                     landedChanges,
                     unmergeableChanges);
         }

@@ -1,0 +1,10 @@
+# Testers' leads in git
+
+| Lead | Outcome | Test |
+| --- | --- | --- |
+| A killed git process reads as an answer, such as a missing commit or a rewritten mainline | Fixed for all callers: `Git.runUnchecked` throws after SIGHUP, SIGINT, SIGKILL or SIGTERM | `GitTest.killedCommandGivesNoResult` |
+| A conflict in a file named `\r` ends as `builds_lost` | Fixed. `git log --stdin` strips the character and refuses the empty path, so the search for the conflict's other side omits such names | `OwnDiffTest.reportsConflictInFileNamedCarriageReturn` |
+| Git 2.39 aborts a merge at submission | No bug: only that change fails, as `merge_conflict` | `OwnDiffTest.failsOnlyChangeWhoseMergeCrashesGit` |
+| A scissors line hides the trailers | Already fixed: the line is quoted | `ChangeApplierTest` |
+| A huge message kills each coordinator in turn | Already fixed: git's output for a branch is limited to 2 MiB | `OwnDiffTest.refusesOversizedMessageAndBuildsNoneThatWasAccepted` |
+| The limit of 5,000 commits counts those that landed squashed | Kept. It bounds the work that finds the landed commits, the manual states it, and a rebase is the remedy | |
