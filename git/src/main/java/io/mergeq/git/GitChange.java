@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param commit the pinned commit
  * @param baseCommits the latest ancestors of {@code commit} that are on the mainline or belong to other changes
  * @param landedCommits further ancestors that are not part of the change; their squashed form is in a base
- * @param mergeBases its merge bases with the mainline at submission; empty if unknown
+ * @param mergeBases its merge bases with the mainline at submission, and the removed ones of a change that it supersedes; empty if unknown
  * @param computedBase how {@code baseCommits} combine into the base of the change's own diff
  * @param pathDigest identifies the paths from which its targets were computed; empty if unknown
  * @param submitter the user who submitted it; empty if unknown
@@ -60,6 +60,22 @@ public record GitChange(
 
     public GitChange withTagVersion(@Nullable TagVersion newTagVersion) {
         return copyBranch(pathDigest, submitter, subject, newTagVersion);
+    }
+
+    public GitChange addMergeBases(List<String> commits) {
+        List<String> bases =
+                Stream.concat(mergeBases.stream(), commits.stream()).toList();
+        return new GitChange(
+                branch,
+                commit,
+                baseCommits,
+                landedCommits,
+                bases,
+                computedBase,
+                pathDigest,
+                submitter,
+                subject,
+                tagVersion);
     }
 
     private GitChange copyBranch(String digest, String user, String text, @Nullable TagVersion tags) {

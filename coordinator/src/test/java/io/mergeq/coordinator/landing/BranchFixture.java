@@ -43,7 +43,10 @@ final class BranchFixture implements SubmissionQueue {
 
     /** Submits {@code branch} with its name as the id. */
     void submitBranch(String branch) throws IOException {
-        ChangeId id = new ChangeId(branch);
+        submitBranch(branch, new ChangeId(branch));
+    }
+
+    void submitBranch(String branch, ChangeId id) throws IOException {
         assertThat(submitter.submitBranch(new BranchRequest(id, branch, "ada", false)))
                 .isEqualTo(new SubmissionResult.Accepted(id));
     }

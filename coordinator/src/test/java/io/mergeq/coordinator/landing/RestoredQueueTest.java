@@ -108,8 +108,26 @@ class RestoredQueueTest {
 
         history.branches.submitBranch("again");
 
-        queue.assertFailed("again", FailureReason.EMPTY_DIFF, "as change enable, of which the queue has no record");
+        queue.assertFailed("again", FailureReason.EMPTY_DIFF, "as change enable, and the queue has no record");
         assertThatThrownBy(() -> history.branches.submitNewBranch("child", "enable", CHILD))
+                .hasMessageContaining("contains the reverted commit");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedSubmissionsOfStackDoNotUndoRevertOfParent(boolean parentIsInBackup) throws IOException {
+        history.pushCommit("parent", "main", FEATURE);
+        if (parentIsInBackup) {
+            history.branches.submitBranch("parent");
+        }
+        LandingFixture.Backup backup = queue.createBackup();
+        history.landBranch("parent");
+        history.pushCommit("main", "main", Map.of("x/feature", ""));
+        backup.restoreQueue();
+
+        history.branches.submitBranch("parent");
+
+        assertThatThrownBy(() -> history.branches.submitNewBranch("child", "parent", CHILD))
                 .hasMessageContaining("contains the reverted commit");
     }
 

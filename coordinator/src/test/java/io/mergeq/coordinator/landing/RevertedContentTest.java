@@ -338,6 +338,20 @@ class RevertedContentTest {
     }
 
     @Test
+    void supersedingChangeOmitsCommitThatForcePushRemoved() throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        history.landNewBranch("leak", "main", FEATURE);
+        history.branches.submitNewBranch("work", "main", CHILD);
+        history.moveMainline(oldTip);
+        for (String id : List.of("second", "third")) {
+            history.pushCommit("work", "work", Map.of("z/" + id, "1"));
+            history.branches.submitBranch("work", new ChangeId(id));
+        }
+
+        assertThat(history.landBranch("third")).containsOnlyKeys("y/child", "z/second", "z/third");
+    }
+
+    @Test
     void buildsChildAgainIfOnePushAddsAndRevertsItsParent() throws IOException {
         history.branches.submitNewBranch("parent", "main", FEATURE);
         history.branches.submitNewBranch("child", "parent", CHILD);
@@ -381,6 +395,23 @@ class RevertedContentTest {
         assertThat(remote.listLandedChangeIds()).containsExactly("first");
         assertThat(queue.getChange("held").getHoldReason()).isEqualTo(HoldReason.REWRITE_CONFLICT);
         assertThat(queue.getMainline().isVerified()).isTrue();
+    }
+
+    @Test
+    void holdsStackChildThatEditsRemovedFileAndFileOfItsParent() throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        history.pushCommit("main", "main", Map.of("x/removed", "1"));
+        history.branches.submitNewBranch("parent", "main", Map.of("x/parent", "1"));
+        Map<String, String> edits = Map.of("x/removed", "2", "x/parent", "2");
+        history.branches.submitNewBranch("child", "parent", edits);
+
+        history.moveMainline(oldTip);
+
+        assertThat(queue.getChange("child").getHoldReason()).isEqualTo(HoldReason.REWRITE_CONFLICT);
+        history.pushCommit("main", "main", Map.of("x/removed", "1"));
+        assertThat(queue.getChange("child").getHoldReason()).isNull();
+        history.landBranch("parent");
+        assertThat(history.landBranch("child")).isEqualTo(edits);
     }
 
     @Test

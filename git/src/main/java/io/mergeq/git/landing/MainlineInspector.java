@@ -14,7 +14,6 @@ import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
-import io.mergeq.git.TreeMerger;
 import io.mergeq.git.history.LandedCommits;
 import io.mergeq.git.submission.AcceptedBranch;
 import io.mergeq.git.targets.DiffAnalysis;
@@ -138,6 +137,7 @@ public final class MainlineInspector {
         private final @Nullable DiffAnalysis diff;
 
         private final List<LandingIntent.Member> landedChanges;
+        private final Set<ChangeId> landedIds;
         private final Set<ChangeId> inspectedChanges = new HashSet<>();
         private final List<ChangeId> unmergeableChanges = new ArrayList<>();
 
@@ -153,7 +153,8 @@ public final class MainlineInspector {
                     .findLandedChanges(
                             oldCommitPresent ? oldCommit + ".." + commit : commit,
                             AcceptedBranch.fromSubmissions(submissions));
-            landedChanges.forEach(member -> inspectedChanges.add(member.change()));
+            landedIds = Set.copyOf(Lists.transform(landedChanges, LandingIntent.Member::change));
+            inspectedChanges.addAll(landedIds);
         }
 
         /**
@@ -164,21 +165,29 @@ public final class MainlineInspector {
         public MainlineUpdate createUpdate(List<Submission> submissions, Set<ChangeId> rewriteConflicts)
                 throws GitException {
             List<AcceptedBranch> changes = new ArrayList<>();
-            for (AcceptedBranch change : AcceptedBranch.fromSubmissions(submissions)) {
+            List<AcceptedBranch> undecided = AcceptedBranch.fromSubmissions(submissions);
+            for (AcceptedBranch change : undecided) {
                 if ((rewritten || rewriteConflicts.contains(change.getId()))
                         && !inspectedChanges.contains(change.getId())
                         && mirror.tryFetchCommits(List.of(change.change().commit()))) {
                     changes.add(change);
                 }
             }
-            Set<ChangeId> invalidIds = new LandingCommits(mirror, history, options)
-                    .findInvalidChanges(commit, changes, AcceptedBranch.fromSubmissions(submissions));
+            Set<ChangeId> invalidIds =
+                    new LandingCommits(mirror, history, options).findInvalidChanges(commit, changes, undecided);
+            StackMerger oldMerger = new StackMerger(mirror, oldCommit, undecided);
+            StackMerger merger = new StackMerger(
+                    mirror,
+                    commit,
+                    undecided.stream()
+                            .filter(change -> !landedIds.contains(change.getId()))
+                            .toList());
             for (AcceptedBranch change : changes) {
                 if (invalidIds.contains(change.getId())
-                        || (hasConflict(commit, change)
+                        || (merger.hasConflict(change)
                                 && (rewriteConflicts.contains(change.getId())
                                         || diff == null
-                                        || !hasConflict(oldCommit, change)))) {
+                                        || !oldMerger.hasConflict(change)))) {
                     unmergeableChanges.add(change.getId());
                 }
                 inspectedChanges.add(change.getId());
@@ -200,7 +209,6 @@ public final class MainlineInspector {
 
         /** Builds may have assumed a landed change whose content the same move has removed again. */
         private List<String> addLandedTargets(List<String> diffTargets, List<Submission> submissions) {
-            Set<ChangeId> landedIds = Set.copyOf(Lists.transform(landedChanges, LandingIntent.Member::change));
             Set<String> targets = new TreeSet<>(diffTargets);
             submissions.stream()
                     .map(Submission::spec)
@@ -222,11 +230,5 @@ public final class MainlineInspector {
             mirror.fetchMainline();
             return mirror.containsCommits(List.of(commit));
         }
-    }
-
-    private boolean hasConflict(String commit, AcceptedBranch change) throws GitException {
-        return !new TreeMerger(mirror)
-                .mergeChange(mirror.readTreeId(commit), commit, change.change())
-                .clean();
     }
 }

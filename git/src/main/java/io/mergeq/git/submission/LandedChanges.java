@@ -1,9 +1,12 @@
 package io.mergeq.git.submission;
 
 import com.google.common.collect.Lists;
+import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.SubmissionLog;
+import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
@@ -56,7 +59,7 @@ final class LandedChanges {
         commits = landedCommits.classifyCommits(head, fetchedMainline, List.of());
         if (!commits.unlanded().isEmpty()) {
             commits.landings().forEach((landing, listed) -> {
-                if (queue.findFinalChange(Objects.requireNonNull(landing.change())) == null) {
+                if (!isRecordedPush(Objects.requireNonNull(landing.change()))) {
                     listed.forEach(commit -> forgottenLandings.put(commit.id(), landing));
                 }
             });
@@ -70,7 +73,7 @@ final class LandedChanges {
 
     private static String describeLanding(CommitGraph.Commit landing) {
         return "landed in commit " + landing.id() + " as change " + landing.change()
-                + ", of which the queue has no record; to land reverted content again, cherry-pick it onto the mainline";
+                + ", and the queue has no record of that push; to land reverted content again, cherry-pick it onto the mainline";
     }
 
     /** Returns the changes on the fetched mainline since the branch left it. */
@@ -137,7 +140,17 @@ final class LandedChanges {
             }
         }
         landedCommits.requireNoReapplication(commits, ownCommits);
-        return BaseCalculator.createChange(mirror, graph, name, commits, ownCommits);
+        GitChange change = BaseCalculator.createChange(mirror, graph, name, commits, ownCommits);
+        if (stack.previous() == null) {
+            return change;
+        }
+        // Only the superseded change shows that these commits were on the mainline before a force-push.
+        return change.addMergeBases(
+                graph.selectCommits(stack.previous().change().mergeBases())
+                        .addAncestors()
+                        .intersect(commits.unlanded().minus(ownCommits))
+                        .findTips()
+                        .listIds());
     }
 
     /**
@@ -164,6 +177,14 @@ final class LandedChanges {
                 laterIds.stream().flatMap(id -> findLandedChange(id).stream()).toList();
         queueMainline = mainline;
         return laterChanges.size() == laterIds.size();
+    }
+
+    /** A restored queue marks a change as landed without a build, or fails its repeated submission. */
+    private boolean isRecordedPush(ChangeId id) {
+        FinalChange change = queue.findFinalChange(id);
+        return change != null
+                && change.outcome().verdict() instanceof Verdict.Landed landed
+                && !landed.build().equals(BuildId.UNKNOWN);
     }
 
     private Optional<AcceptedBranch> findLandedChange(ChangeId id) {

@@ -9,8 +9,10 @@ import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.PullRequestOrigin;
+import io.mergeq.git.history.CommitGraph;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +90,7 @@ class BranchStackTest {
     }
 
     @Test
-    void excludesSquashedParentFromBranchWithTwoMergeBases() throws IOException {
+    void excludesSquashedParentFromBranchWithTwoMergeBases(@TempDir Path traceDirectory) throws IOException {
         String earlyTopic = remote.createBranch("early", Map.of("early", "1")).commit();
         queue.submitNewBranch("parent", "main", Map.of("parent", "1"));
         queue.landChange("parent");
@@ -105,6 +107,16 @@ class BranchStackTest {
                         .mergeBases())
                 .containsExactlyInAnyOrder(earlyTopic, lateTopic);
         assertThat(queue.landChange("child")).containsExactly("late");
+
+        Path traceFile = traceDirectory.resolve("trace");
+        CommitGraph.readGraph(
+                queue.mirror.getGit().withVariable("GIT_TRACE", traceFile.toString()),
+                remote.resolveRevision("main"),
+                List.of(remote.resolveRevision("child")));
+        assertThat(Files.readAllLines(traceFile))
+                .as("one command reads the history of all merge bases")
+                .filteredOn(line -> line.contains("git log"))
+                .hasSize(1);
     }
 
     @Test
