@@ -352,6 +352,18 @@ class RevertedContentTest {
     }
 
     @Test
+    void buildsChangeAgainIfOnePushAddsAndRevertsItsFirstCommit() throws IOException {
+        String first = history.pushCommit("work", "main", FEATURE);
+        history.branches.submitNewBranch("work", first, CHILD);
+        queue.runBuilds("work");
+
+        history.moveMainline(history.pushCommit("revert", first, Map.of("x/feature", "")));
+
+        queue.assertLanded();
+        assertThat(VerdictRules.findEligiblePass(queue.getChange("work"))).isNull();
+    }
+
+    @Test
     void buildsChildAgainIfOnePushAddsAndRevertsItsParent() throws IOException {
         history.branches.submitNewBranch("parent", "main", FEATURE);
         history.branches.submitNewBranch("child", "parent", CHILD);

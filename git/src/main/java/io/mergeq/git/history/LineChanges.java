@@ -13,16 +13,17 @@ import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.OutputLimitException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
-/** The hash codes of the lines that a diff adds and removes, in all its files and in each of its hunks. */
+/** The hash codes of the lines that a diff adds and removes, in all its files and in each of its hunks. A binary file's line is its id. */
 record LineChanges(Multiset<Integer> added, Multiset<Integer> removed, ListMultimap<String, Hunk> hunksByFile) {
     static final int MAX_DIFFS_PER_COMMAND = 200;
 
     private static final int MAX_PATCH_BYTES = 32 << 20;
     private static final Pattern COMMIT_ID = Pattern.compile("[0-9a-f]{40}");
 
-    /** Omits the lines without a letter or digit, which unrelated edits share. A binary file's line is its object ids. */
+    /** Omits the lines without a letter or digit, which unrelated edits share. */
     record Hunk(Multiset<Integer> added, Multiset<Integer> removed) {
         Hunk() {
             this(HashMultiset.create(), HashMultiset.create());
@@ -58,7 +59,7 @@ record LineChanges(Multiset<Integer> added, Multiset<Integer> removed, ListMulti
     private static List<LineChanges> parsePatches(String patches) {
         List<LineChanges> changes = new ArrayList<>();
         String fileHeader = "";
-        String objectIds = "";
+        List<String> objectIds = List.of();
         Hunk hunk = null;
         for (String line : Splitter.on('\n').split(patches)) {
             if (hunk != null && (line.startsWith("+") || line.startsWith("-"))) {
@@ -74,12 +75,19 @@ record LineChanges(Multiset<Integer> added, Multiset<Integer> removed, ListMulti
                 fileHeader = line;
                 hunk = null;
             } else if (line.startsWith("index ")) {
-                objectIds = line;
+                objectIds = COMMIT_ID
+                        .matcher(line)
+                        .results()
+                        .map(MatchResult::group)
+                        .toList();
             } else if (line.startsWith("@@") || line.startsWith("Binary files ")) {
                 hunk = new Hunk();
-                changes.get(changes.size() - 1).hunksByFile.put(fileHeader, hunk);
+                LineChanges last = changes.get(changes.size() - 1);
+                last.hunksByFile.put(fileHeader, hunk);
                 if (!line.startsWith("@@")) {
                     hunk.added.add(objectIds.hashCode());
+                    last.removed.add(objectIds.get(0).hashCode());
+                    last.added.add(objectIds.get(1).hashCode());
                 }
             }
         }

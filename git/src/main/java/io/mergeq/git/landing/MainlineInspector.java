@@ -138,6 +138,10 @@ public final class MainlineInspector {
 
         private final List<LandingIntent.Member> landedChanges;
         private final Set<ChangeId> landedIds;
+
+        /** The commits that the move adds or removes. */
+        private final Set<String> movedCommits;
+
         private final Set<ChangeId> inspectedChanges = new HashSet<>();
         private final List<ChangeId> unmergeableChanges = new ArrayList<>();
 
@@ -155,6 +159,13 @@ public final class MainlineInspector {
                             AcceptedBranch.fromSubmissions(submissions));
             landedIds = Set.copyOf(Lists.transform(landedChanges, LandingIntent.Member::change));
             inspectedChanges.addAll(landedIds);
+            movedCommits = oldCommitPresent
+                    ? Set.copyOf(mirror.getGit()
+                            .runCommand("rev-list", oldCommit + "..." + commit)
+                            .output()
+                            .lines()
+                            .toList())
+                    : Set.of();
         }
 
         /**
@@ -207,13 +218,13 @@ public final class MainlineInspector {
                     unmergeableChanges);
         }
 
-        /** Builds may have assumed a landed change whose content the same move has removed again. */
+        /** Builds may have assumed a landed change or a pushed commit whose content the same move has removed again. */
         private List<String> addLandedTargets(List<String> diffTargets, List<Submission> submissions) {
             Set<String> targets = new TreeSet<>(diffTargets);
-            submissions.stream()
-                    .map(Submission::spec)
-                    .filter(spec -> landedIds.contains(spec.id()))
-                    .forEachOrdered(spec -> targets.addAll(spec.targets()));
+            AcceptedBranch.fromSubmissions(submissions).stream()
+                    .filter(change -> landedIds.contains(change.getId())
+                            || change.analysis().ownCommits().stream().anyMatch(movedCommits::contains))
+                    .forEachOrdered(change -> targets.addAll(change.spec().targets()));
             return targets.contains(ChangeSpec.ALL_TARGETS) || targets.size() > Limits.DEFAULT.maxTargetsPerChange()
                     ? List.of(ChangeSpec.ALL_TARGETS)
                     : List.copyOf(targets);
