@@ -15,6 +15,9 @@
  * Pre-votes only remove behaviours, and are left out. Incarnations are explicit only for member 0; for the others,
  * restart_process applies their effect on polling rounds. link_fault.pml and RestartSimulationTest check liveness, and the latter the rule for a
  * restarted learner, which needs five members.
+ *
+ * FENCES has the four voters of five members, two of which may lose data. A round may omit the last voter once it is fenced, and
+ * each process records the peers whose current process it knows.
  */
 // check: pass -DMAX_TERM=2 -DMAX_RESTARTS=2
 // check: pass -DMAX_TERM=1 -DMAX_RESTARTS=3
@@ -25,6 +28,8 @@
 // long check: pass -DMAX_CHANGES=2 -DINITIAL_VOTERS=3 -DMAX_TERM=2 -DMAX_RESTARTS=1
 // check: pass -DMAX_CHANGES=1 -DINITIAL_VOTERS=3 -DMAX_TERM=2 -DMAX_RESTARTS=1
 // long check: pass -DMAX_CHANGES=1 -DINITIAL_VOTERS=3 -DREPLACEMENT=1 -DMAX_TERM=2 -DMAX_RESTARTS=1
+// check: pass -DFENCES=1 -DMAX_TERM=1 -DMAX_RESTARTS=1
+// check: fail -DBUG_FENCE_IGNORED -DFENCES=1 -DMAX_TERM=1 -DMAX_RESTARTS=1
 // check: fail -DBUG_NO_GATE
 // check: fail -DBUG_VOTE_WHILE_BEHIND -DMAX_RESTARTS=1
 // check: fail -DBUG_RELAY_ANSWERS_ITSELF -DMAX_RESTARTS=1
@@ -36,8 +41,11 @@
 // check: fail -DBUG_UNSTABLE_ROUND -DMEMBERS=5 -DMAX_TERM=1 -DREPLICATION=0
 // check: fail -DBUG_PASS_BEFORE_SYNC -DBUG_IGNORE_STORED_TERM -DMAX_TERM=1 -DMAX_RESTARTS=3
 
+#ifndef FENCES
+#define FENCES 0
+#endif
 #ifndef MEMBERS
-#define MEMBERS 3
+#define MEMBERS (3 + FENCES)
 #endif
 #ifndef MAX_TERM
 #define MAX_TERM 2
@@ -92,6 +100,10 @@ typedef Process {
   byte responses; /* the members that granted a vote, or acknowledged the leader's last entry */
   short log, synced_log, bound_log, round_log;
   byte gate, bound_term, polled, round_term;
+#if FENCES
+  byte known, fenced;     /* the members whose current process this one knows, and refuses */
+  byte omitted;           /* the member that the round omits */
+#endif
   byte incarnation;       /* of a process of member 0; 0 until it has claimed one */
   byte known_incarnation  /* the latest of member 0 that this process knows */
 };
@@ -113,9 +125,14 @@ hidden byte member, granted, entry, followers;
 #else
 #define ACCEPTS(p, q) (!REPLACEMENT || MEMBER(q) != 0 || node[q].incarnation >= MAX(1, node[p].known_incarnation))
 #endif
+#if FENCES && !defined(BUG_FENCE_IGNORED)
+#define IS_FENCED(p, q) (node[p].fenced & BIT(q))
+#else
+#define IS_FENCED(p, q) false
+#endif
 #define IS_PEER(q) (MEMBER(q) != MEMBER(_pid) && node[q].gate != ABSENT)
 /* The callee merges the caller's incarnations before it handles the request. */
-#define CAN_CALL(q) (IS_PEER(q) && IS_ACTIVE(q) && ACCEPTS(q, _pid) && ACCEPTS(_pid, _pid))
+#define CAN_CALL(q) (IS_PEER(q) && IS_ACTIVE(q) && ACCEPTS(q, _pid) && ACCEPTS(_pid, _pid) && !IS_FENCED(q, _pid))
 
 inline raise_term(p, new_term) {
   if
@@ -219,10 +236,35 @@ inline complete_round() {
   clear_round(_pid)
 }
 
+#if FENCES
+/* The fence has no effect on a process that this one does not know. */
+inline fence_peer(q) {
+  SELF.omitted = BIT(q); SELF.fenced = SELF.fenced | (SELF.known & BIT(q)); clear_round(_pid)
+}
+
+/* The answer counts only if it names no unknown process, and beside a fence only if the peer has passed its gate. */
+inline exchange_fences(q) {
+  granted = !(node[q].known & ~SELF.known);
+  node[q].known = node[q].known | SELF.known; node[q].fenced = node[q].fenced | SELF.fenced;
+  SELF.known = node[q].known; SELF.fenced = node[q].fenced;
+  if
+  :: !granted -> SELF.omitted = 0; clear_round(_pid)
+  :: else -> granted = !SELF.omitted || (node[q].gate == PASSED && SELF.omitted != BIT(q))
+  fi
+}
+#define OMITTED SELF.omitted
+#else
+#define OMITTED 0
+#endif
+
 inline poll_peer(q) {
   learn_incarnation(q, _pid);
+  granted = true;
+#if FENCES
+  exchange_fences(q);
+#endif
   if
-  :: node[q].known_incarnation == SELF.known_incarnation && ACCEPTS(_pid, q) ->
+  :: granted && node[q].known_incarnation == SELF.known_incarnation && ACCEPTS(_pid, q) ->
     SELF.round_term = (SELF.gate == UNBOUNDED -> MAX(SELF.round_term, node[q].term) : 0);
     SELF.round_log = MAX(SELF.round_log, node[q].log);
     SELF.polled = SELF.polled | BIT(MEMBER(q));
@@ -230,7 +272,7 @@ inline poll_peer(q) {
     SELF.polled = SELF.polled | (node[q].gate == PASSED -> ALL_MEMBERS : 0);
 #endif
     if
-    :: (SELF.polled | BIT(MEMBER(_pid))) == ALL_MEMBERS -> complete_round()
+    :: (SELF.polled | OMITTED | BIT(MEMBER(_pid))) == ALL_MEMBERS -> complete_round()
     :: else
     fi
   :: else -> SELF.known_incarnation = node[q].known_incarnation; clear_round(_pid)
@@ -242,6 +284,9 @@ inline pass_gate() {
   SELF.synced_log = SELF.log;
 #endif
   SELF.gate = PASSED; SELF.bound_log = 0;
+#if FENCES
+  SELF.omitted = 0;
+#endif
   lossy_members = lossy_members & ~BIT(_pid);
   clear_round(_pid)
 }
@@ -260,7 +305,12 @@ inline restart_process() {
   SELF.role = FOLLOWER; SELF.responses = 0; SELF.log = SELF.synced_log;
   SELF.gate = UNBOUNDED; SELF.bound_term = 0; SELF.bound_log = 0;
   SELF.incarnation = 0;
-#ifndef BUG_UNSTABLE_ROUND
+#if FENCES
+  for (member : 0 .. MEMBERS - 1) {
+    node[member].known = node[member].known & ~BIT(_pid); node[member].fenced = node[member].fenced & ~BIT(_pid)
+  }
+  SELF.known = SELF.known | BIT(_pid); SELF.omitted = 0;
+#elif !defined(BUG_UNSTABLE_ROUND)
   /* A round that has begun and still lacks this member's answer will be unstable. */
   for (member : 0 .. MEMBERS - 1) {
     if
@@ -278,14 +328,18 @@ inline roll_back_disk(old_term) {
   lossy_members = lossy_members | BIT(_pid);
   SELF.term = old_term; SELF.vote = 0;
   SELF.log = (old_term > 0 -> SELF.log & (BIT(FIRST_ENTRY(MAX(1, old_term))) - 1) : 0); SELF.synced_log = SELF.log;
+#if FENCES
+  SELF.known = BIT(_pid); SELF.fenced = 0;
+#endif
   SELF.known_incarnation = 0
 }
 
 /* Members are symmetric, so the Nth restart is of one of the first N. */
 #define CAN_RESTART (SELF.gate != ABSENT && restart_count < MAX_RESTARTS && _pid <= restart_count && _pid < MEMBERS)
-#define CAN_LOSE_DATA (CAN_RESTART && 2 * COUNT(lossy_members | BIT(_pid)) < MEMBERS)
+#define CAN_LOSE_DATA (CAN_RESTART && 2 * COUNT(lossy_members | BIT(_pid)) < MEMBERS + FENCES)
 #define FOLLOWS(m, q) ((m) < MEMBERS && node[(m) % MEMBERS].term <= node[q].term && \
-  node[(m) % MEMBERS].bound_term <= node[q].term && IS_ACTIVE((m) % MEMBERS) && ACCEPTS((m) % MEMBERS, q) -> BIT(m) : 0)
+  node[(m) % MEMBERS].bound_term <= node[q].term && IS_ACTIVE((m) % MEMBERS) && ACCEPTS((m) % MEMBERS, q) && \
+  !IS_FENCED((m) % MEMBERS, q) -> BIT(m) : 0)
 /* The leader q has committed in its term and counts this process as a voter; this process has its log and reaches the bound. */
 #define CAN_READ(q) (SELF.gate == BOUNDED && SELF.log >= SELF.bound_log && node[q].role == LEADER && \
   ACCEPTS(q, _pid) && ACCEPTS(_pid, q) && SELF.log == node[q].log && (ALL_VOTERS(SELF.log) & BIT(_pid)) && \
@@ -349,11 +403,17 @@ end:
        entry = LAST_ENTRY(SELF.log);
        committed_entries = committed_entries | BIT(entry);
        acknowledged_entries = acknowledged_entries | (SELF.responses & 1) * BIT(entry);
+#if FENCES
+       assert(!IS_ACTIVE(0) || node[0].log < node[0].bound_log || !(acknowledged_entries & ~node[0].log));
+#endif
        assert(!(committed_entries & omitted_entries)) }
   :: d_step { CAN_RESTART && !(REPLACEMENT && restart_count == 0) -> restart_process() }
   :: d_step { CAN_LOSE_DATA -> roll_back_disk(0) }
   :: d_step { CAN_LOSE_DATA && SELF.term > 0 -> roll_back_disk(SELF.term) }
   :: d_step { SELF.gate == UNBOUNDED && !ACCEPTS(_pid, _pid) -> claim_incarnation() }
+#if FENCES
+  :: d_step { SELF.gate == UNBOUNDED && !SELF.omitted && _pid != MEMBERS - 1 -> fence_peer(MEMBERS - 1) }
+#endif
   CALLS_TO(0)
   CALLS_TO(1)
   CALLS_TO(2)
@@ -372,6 +432,9 @@ end:
 init {
   d_step {
     for (member : 0 .. MEMBERS - 1) { node[member].gate = PASSED; node[member].known_incarnation = REPLACEMENT }
+#if FENCES
+    for (member : 0 .. MEMBERS - 1) { node[member].known = ALL_MEMBERS }
+#endif
     node[0].incarnation = REPLACEMENT
   }
 }

@@ -73,6 +73,11 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
     }
 
     @Override
+    public boolean allowsFences() {
+        return rulesVersion >= RulesVersion.V4;
+    }
+
+    @Override
     public CapturedSnapshot captureSnapshot() {
         CompletableFuture<PreparedSnapshot> snapshot = new CompletableFuture<>();
         loop.executeAndWait(() -> snapshot.complete(store.prepareSnapshot()));

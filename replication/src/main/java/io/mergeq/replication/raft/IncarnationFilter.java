@@ -6,17 +6,22 @@ import io.mergeq.protocol.raft.RaftRequest;
 import io.mergeq.protocol.raft.RaftResponse;
 import java.util.function.Consumer;
 
-/** Refuses the Raft requests of a process that has been replaced. */
+/** Refuses the Raft requests of a process that has been replaced or fenced. */
 record IncarnationFilter(IncarnationTable incarnations, RequestDispatcher dispatcher) {
     private static final ErrorResponse REPLACED = ErrorResponse.newBuilder()
             .setErrorCode(RaftError.EPERM.getNumber())
             .setErrorMsg("a later process has the sender's id")
             .build();
 
+    private static final ErrorResponse FENCED = ErrorResponse.newBuilder()
+            .setErrorCode(RaftError.EPERM.getNumber())
+            .setErrorMsg("a voter has started without an answer from the sender")
+            .build();
+
     /** See {@link RequestDispatcher#dispatchRequest}. */
     void dispatchRequest(RaftRequest request, Consumer<RaftResponse> responder) {
         incarnations.mergeEntries(request.getIncarnations());
-        if (!isFromLatestProcess(request)) {
+        if (!isAccepted(request)) {
             responder.accept(createRefusal(request));
             return;
         }
@@ -27,7 +32,7 @@ record IncarnationFilter(IncarnationTable incarnations, RequestDispatcher dispat
         dispatcher.dispatchRequest(
                 request,
                 response -> responder.accept(
-                        isFromLatestProcess(request)
+                        isAccepted(request)
                                 ? response.toBuilder()
                                         .setIncarnations(incarnations.getEntries())
                                         .setRecipientIncarnation(incarnations.getOwnIncarnation())
@@ -35,13 +40,19 @@ record IncarnationFilter(IncarnationTable incarnations, RequestDispatcher dispat
                                 : createRefusal(request)));
     }
 
+    private boolean isAccepted(RaftRequest request) {
+        return isFromLatestProcess(request)
+                && !incarnations.isFenced(request.getSenderId(), request.getSenderIncarnation());
+    }
+
     private boolean isFromLatestProcess(RaftRequest request) {
         return incarnations.isLatest(request.getSenderId(), request.getSenderIncarnation());
     }
 
     private RaftResponse createRefusal(RaftRequest request) {
-        return RaftMessages.encodeResponse(request.getRequestId(), REPLACED).toBuilder()
-                .setSenderReplaced(true)
+        boolean replaced = !isFromLatestProcess(request);
+        return RaftMessages.encodeResponse(request.getRequestId(), replaced ? REPLACED : FENCED).toBuilder()
+                .setSenderReplaced(replaced)
                 .setIncarnations(incarnations.getEntries())
                 .build();
     }

@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
 
 /**
  * The latest known process of each member. Every start claims a higher incarnation and registers it with all voters, which
@@ -61,6 +63,26 @@ final class IncarnationTable {
         return !refusedByPeer && isLatest(nodeId, ownIncarnation);
     }
 
+    /** Returns whether the Raft requests of that process of {@code memberId} are refused. See {@link #recordFences}. */
+    boolean isFenced(String memberId, long incarnation) {
+        return incarnation <= getEntries().getFencedEntriesOrDefault(memberId, -1);
+    }
+
+    boolean isLatestProcessFenced(String memberId) {
+        return isFenced(memberId, getEntries().getEntriesOrDefault(memberId, 0));
+    }
+
+    /**
+     * Fences the latest known process of each of {@code memberIds}, which may have counted a vote or an acknowledgement that this
+     * node has forgotten. Such a process steps down, and passes its restart gate again with a new incarnation.
+     */
+    void recordFences(Set<String> memberIds) {
+        Incarnations entries = getEntries();
+        mergeEntries(entries.toBuilder()
+                .putAllFencedEntries(Maps.asMap(memberIds, memberId -> entries.getEntriesOrDefault(memberId, 0)))
+                .build());
+    }
+
     /** Records that a peer knows a later process with this node's id. */
     void recordRefusal() {
         refusedByPeer = true;
@@ -79,14 +101,10 @@ final class IncarnationTable {
             return;
         }
         synchronized (this) {
-            Map<String, Long> merged = new TreeMap<>(getEntries().getEntriesMap());
-            others.getEntriesMap().forEach((memberId, incarnation) -> merged.merge(memberId, incarnation, Math::max));
-            Map<String, Long> lossTimesMs = new TreeMap<>(getEntries().getMajorityLossTimesMsMap());
-            others.getMajorityLossTimesMsMap()
-                    .forEach((memberId, timeMs) -> lossTimesMs.merge(memberId, timeMs, Math::min));
             table.replaceContent(Incarnations.newBuilder()
-                    .putAllEntries(merged)
-                    .putAllMajorityLossTimesMs(lossTimesMs)
+                    .putAllEntries(mergeField(others, Incarnations::getEntriesMap, Math::max))
+                    .putAllFencedEntries(mergeField(others, Incarnations::getFencedEntriesMap, Math::max))
+                    .putAllMajorityLossTimesMs(mergeField(others, Incarnations::getMajorityLossTimesMsMap, Math::min))
                     .setMajorityLossEpoch(Math.max(getEntries().getMajorityLossEpoch(), others.getMajorityLossEpoch()))
                     .setEpoch(Math.max(getEpoch(), others.getEpoch()))
                     .build());
@@ -161,5 +179,12 @@ final class IncarnationTable {
 
     Optional<Throwable> findWriteFailure() {
         return table.findWriteFailure();
+    }
+
+    private Map<String, Long> mergeField(
+            Incarnations others, Function<Incarnations, Map<String, Long>> field, BinaryOperator<Long> selector) {
+        Map<String, Long> merged = new TreeMap<>(field.apply(getEntries()));
+        field.apply(others).forEach((memberId, value) -> merged.merge(memberId, value, selector));
+        return merged;
     }
 }

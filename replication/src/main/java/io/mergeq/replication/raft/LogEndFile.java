@@ -5,11 +5,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Objects;
 import org.apache.commons.io.IOUtils;
@@ -21,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * A lower bound of the end of the synced log. RocksDB cannot tell a damaged, truncated or deleted write-ahead file from a torn
  * last write, and opens without the entries; a log that ends before this position has lost synced ones.
  *
- * <p>An append does not wait for this file to be synced. That happens every second, so only a power cut leaves it behind.
+ * <p>Every write is synced, and follows the sync of the log, so the position covers every acknowledged entry.
  * The file also holds a lower bound of the commit index, which SOFAJRaft forgets at a restart. Thread-safe.
  */
 final class LogEndFile implements Closeable {
@@ -30,7 +28,6 @@ final class LogEndFile implements Closeable {
 
     private final Path file;
     private @Nullable RandomAccessFile output;
-    private volatile @Nullable FileChannel syncChannel;
     private LogPosition position = LogPosition.EMPTY;
     private volatile long committedIndex;
 
@@ -60,8 +57,7 @@ final class LogEndFile implements Closeable {
         committedIndex = Math.min(committedIndex, initialPosition.index());
         RaftFiles.replaceFile(file, encodePosition(initialPosition));
         // An interrupt would close a FileChannel.
-        output = new RandomAccessFile(file.toFile(), "rw");
-        syncChannel = FileChannel.open(file, StandardOpenOption.WRITE);
+        output = new RandomAccessFile(file.toFile(), "rwd");
         position = initialPosition;
     }
 
@@ -86,7 +82,6 @@ final class LogEndFile implements Closeable {
         synchronized (this) {
             writePosition(position);
         }
-        Objects.requireNonNull(syncChannel).force(false);
         if (Files.notExists(file)) {
             throw new NoSuchFileException(file.toString());
         }
@@ -94,7 +89,7 @@ final class LogEndFile implements Closeable {
 
     @Override
     public synchronized void close() throws IOException {
-        IOUtils.close(output, syncChannel);
+        IOUtils.close(output);
     }
 
     private byte[] encodePosition(LogPosition end) {

@@ -1,5 +1,6 @@
 package io.mergeq.replication.raft;
 
+import com.alipay.sofa.jraft.util.Utils;
 import io.grpc.stub.StreamObserver;
 import io.mergeq.protocol.raft.RaftRequest;
 import io.mergeq.protocol.raft.RaftResponse;
@@ -16,10 +17,18 @@ import org.jspecify.annotations.Nullable;
  * which bounds the data buffered for a paused peer. Request ids belong to the stream, so no state survives a reconnect.
  */
 final class OrderedCallStream {
+    /** A larger request extends its timeout and those behind it. It would otherwise be sent again without end on a slow link. */
+    private static final int MAX_SMALL_REQUEST_BYTES = 1 << 20;
+
+    private static final int MIN_BYTES_PER_MS = 1_000;
+
     private final Map<Long, CompletableFuture<RaftResponse>> pendingCalls = new ConcurrentHashMap<>();
     private final StreamObserver<RaftRequest> requests;
     private volatile @Nullable Throwable failure;
     private long nextRequestId;
+
+    /** When the requests so far have arrived at the latest, at the slowest supported rate. */
+    private long transferEndMs = Long.MIN_VALUE;
 
     OrderedCallStream(Function<StreamObserver<RaftResponse>, StreamObserver<RaftRequest>> method) {
         requests = method.apply(new ResponseObserver<>(this::completeCall, this::failCalls));
@@ -38,12 +47,16 @@ final class OrderedCallStream {
         if (earlierFailure != null) {
             return CompletableFuture.failedFuture(earlierFailure);
         }
+        long nowMs = Utils.monotonicMs();
+        transferEndMs = Math.max(transferEndMs, nowMs)
+                + Math.max(0, request.getSerializedSize() - MAX_SMALL_REQUEST_BYTES) / MIN_BYTES_PER_MS;
         requests.onNext(request.toBuilder().setRequestId(requestId).build());
-        return call.orTimeout(timeoutMs, TimeUnit.MILLISECONDS).whenComplete((response, error) -> {
-            if (error instanceof TimeoutException) {
-                cancelStream(error);
-            }
-        });
+        return call.orTimeout(transferEndMs - nowMs + timeoutMs, TimeUnit.MILLISECONDS)
+                .whenComplete((response, error) -> {
+                    if (error instanceof TimeoutException) {
+                        cancelStream(error);
+                    }
+                });
     }
 
     synchronized void cancelStream(Throwable cause) {

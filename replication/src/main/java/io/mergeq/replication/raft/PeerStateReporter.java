@@ -2,6 +2,7 @@ package io.mergeq.replication.raft;
 
 import io.mergeq.protocol.raft.PeerStateRequest;
 import io.mergeq.protocol.raft.PeerStateResponse;
+import java.util.function.BooleanSupplier;
 
 /** Answers the polls of a peer's {@link PeerPoller}. */
 record PeerStateReporter(
@@ -9,12 +10,15 @@ record PeerStateReporter(
         PeerStateClient client,
         IncarnationTable incarnations,
         AddressTable addresses,
-        StorageRecovery recovery) {
+        StorageRecovery recovery,
+        BooleanSupplier enforcesFences) {
     PeerStateResponse reportState(PeerStateRequest request) {
         // Fencing comes first, so that the state includes everything that the sender's earlier processes did here.
         incarnations.mergeEntries(request.getIncarnations());
         request.getLostIdsList().forEach(incarnations::recordLoss);
         addresses.mergeEntries(request.getAddresses());
+        // This precedes the state, which then includes everything that the node had to catch up with.
+        boolean isEnforcing = enforcesFences.getAsBoolean();
         PeerState state = node.getPeerState();
         return PeerStateResponse.newBuilder()
                 .setTerm(state.term())
@@ -25,6 +29,7 @@ record PeerStateReporter(
                 .setLeading(state.leading())
                 .setSupportsEpochs(true)
                 .addAllReachableIds(client.getReachableIds())
+                .setEnforcesFences(isEnforcing)
                 .setReady(state.ready())
                 .setAppliedIndex(node.getStatus().appliedIndex())
                 .setIncarnation(incarnations.getOwnIncarnation())

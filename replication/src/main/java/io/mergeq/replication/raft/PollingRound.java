@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  * one was committed by a majority of them, which includes a node that has not lost it. Only voters lead or start elections,
  * so a learner's answer is not needed.
  *
- * @param lostIds the members that an operator has declared lost, which count as having answered with an empty disk
+ * @param lostIds the members that an operator has declared lost or that are fenced, which count as having answered with an empty disk
  * @param reachableIdsByMember the peers that the node, and each peer that answered, can call without a relay
  */
 record PollingRound(
@@ -48,6 +48,28 @@ record PollingRound(
             return List.of();
         }
         return listUnansweredIds(membership.getAllVoterIds());
+    }
+
+    /**
+     * Returns the missing peers if the round is complete once they are fenced, and otherwise nothing. That requires that every
+     * majority includes one of {@code enforcingIds}, the peers that have lost nothing and refuse a fenced process. These then
+     * hold every committed entry, and no fenced process can complete a majority with a forgotten vote or acknowledgement.
+     *
+     * <p>A fence interrupts a slow peer, so it is not used while a member reaches the peer, or a leader can demote it.
+     */
+    Set<String> findFenceableIds(Set<String> enforcingIds) {
+        Membership membership = getMembership();
+        List<String> missingIds = getMissingIds();
+        boolean isSafe = !membership.hasAnyMajority(Sets.difference(membership.getAllVoterIds(), enforcingIds));
+        boolean awaitsDemotion = hasLeader() && membership.learnerIds().isEmpty();
+        boolean awaitsRelay =
+                peerStates.keySet().stream().anyMatch(id -> missingIds.stream().anyMatch(peer -> canCall(id, peer)));
+        return isSafe && !awaitsDemotion && !awaitsRelay ? Set.copyOf(missingIds) : Set.of();
+    }
+
+    /** Returns this round without the need for answers from {@code fencedIds}. */
+    PollingRound withFencedIds(Set<String> fencedIds) {
+        return new PollingRound(nodeId, ownState, peerStates, Sets.union(lostIds, fencedIds), reachableIdsByMember);
     }
 
     /** Returns those of {@code memberIds} that have not answered and are not lost, sorted. */

@@ -3,12 +3,14 @@ package io.mergeq.replication.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.alipay.sofa.jraft.util.Utils;
+import com.google.common.io.Closer;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /** The small files of a Raft directory. */
 final class RaftFiles {
@@ -26,6 +28,21 @@ final class RaftFiles {
         if (freeBytes < minFreeBytes) {
             throw new IOException("the disk of " + directory + " is full: " + freeBytes
                     + " bytes are free, and the node needs " + minFreeBytes);
+        }
+    }
+
+    /** Throws unless {@code fileCount} more files can exist and be open at once. */
+    static void requireFreeFiles(Path directory, int fileCount) throws IOException {
+        try (Closer files = Closer.create()) {
+            for (int index = 0; index < fileCount; index++) {
+                files.register(Files.newByteChannel(
+                        directory.resolve("probe-" + index),
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.WRITE,
+                        StandardOpenOption.DELETE_ON_CLOSE));
+            }
+        } catch (IOException e) {
+            throw new IOException("cannot create " + fileCount + " files in " + directory + ": " + e.getMessage(), e);
         }
     }
 

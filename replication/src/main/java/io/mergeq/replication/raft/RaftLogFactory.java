@@ -98,7 +98,13 @@ public final class RaftLogFactory {
             transport.addPeerService(new RaftService(
                     cluster.nodeId(),
                     new IncarnationFilter(incarnations, new RequestDispatcher(node, gateFilter, scrubber, scheduler)),
-                    new PeerStateReporter(node, stateClient, incarnations, addresses, recovery),
+                    new PeerStateReporter(
+                            node,
+                            stateClient,
+                            incarnations,
+                            addresses,
+                            recovery,
+                            () -> gate.hasPassed() && stateMachine.allowsFences()),
                     reader,
                     members,
                     disk));
@@ -170,9 +176,10 @@ public final class RaftLogFactory {
         } catch (RuntimeException e) {
             cause = e;
         }
+        node.discardUnopenedLog();
         throw new IOException(
-                "the vote file or the snapshot in " + options.directory() + " is missing, damaged or unsupported"
-                        + (cause == null ? "" : ": " + cause),
+                "the log, the vote file or the snapshot in " + options.directory()
+                        + " is missing, damaged or unsupported" + (cause == null ? "" : ": " + cause),
                 cause);
     }
 }

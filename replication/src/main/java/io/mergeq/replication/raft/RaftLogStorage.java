@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,7 @@ final class RaftLogStorage extends RocksDBLogStorage {
     private static final Logger LOG = LoggerFactory.getLogger(RaftLogStorage.class);
 
     private final LogEndFile logEnd;
+    private final LargeEntryCache largeEntries = new LargeEntryCache();
 
     RaftLogStorage(String directory, RaftOptions options, LogEndFile logEnd) {
         super(directory, options);
@@ -85,12 +87,25 @@ final class RaftLogStorage extends RocksDBLogStorage {
         try {
             LogEntry last = getEntry(Math.min(lastIndexKept, getLastLogIndex()));
             logEnd.writePosition(last == null ? LogPosition.EMPTY : getPosition(last));
-            logEnd.syncPosition();
         } catch (IOException e) {
             LOG.error("Cannot record the end of the log", e);
             return false;
         }
-        return super.truncateSuffix(lastIndexKept);
+        boolean truncated = super.truncateSuffix(lastIndexKept);
+        largeEntries.discardEntries();
+        return truncated;
+    }
+
+    @Override
+    public boolean truncatePrefix(long firstIndexKept) {
+        boolean truncated = super.truncatePrefix(firstIndexKept);
+        largeEntries.discardEntries();
+        return truncated;
+    }
+
+    @Override
+    public @Nullable LogEntry getEntry(long index) {
+        return largeEntries.getEntry(index, super::getEntry);
     }
 
     private static LogPosition getPosition(LogEntry entry) {

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.commons.lang3.reflect.MethodUtils;
 
 /** SOFAJRaft's node, with consistent views of its state. */
@@ -157,6 +158,14 @@ final class RaftNode extends NodeImpl {
         });
     }
 
+    /** Ends this node's candidacy or leadership, with the votes and acknowledgements that it has counted. Returns its term. */
+    long discardCountedResponses() {
+        return writeLocked(() -> {
+            stepDown(getTerm(), "this process is fenced");
+            return getTerm();
+        });
+    }
+
     /** Returns the highest index that this process knows to be committed. The state machine may not have reached it. */
     long getKnownCommittedIndex() {
         return Math.max(
@@ -198,6 +207,18 @@ final class RaftNode extends NodeImpl {
 
     SnapshotExecutor getSnapshotExecutor() {
         return (SnapshotExecutor) NodeField.SNAPSHOT_EXECUTOR.readValue(this);
+    }
+
+    /** After a failed {@link #init}, drops a log manager that has no thread, for whose end {@link #join} would wait. */
+    void discardUnopenedLog() {
+        Object logManager = NodeField.LOG_MANAGER.readValue(this);
+        try {
+            if (logManager != null && FieldUtils.readField(logManager, "diskQueue", true) == null) {
+                FieldUtils.writeField(this, "logManager", null, true);
+            }
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException("cannot discard the log of " + memberId, e);
+        }
     }
 
     /** Blocks until the entries that are in the log now are on disk. */
@@ -268,7 +289,7 @@ final class RaftNode extends NodeImpl {
         return (LogManager) NodeField.LOG_MANAGER.readValue(this);
     }
 
-    private <T> T readLocked(Supplier<T> reader) {
+    <T> T readLocked(Supplier<T> reader) {
         readLock.lock();
         try {
             return reader.get();

@@ -61,12 +61,14 @@ final class RaftPeerClient {
         CompletableFuture<RaftResponse> call = new CompletableFuture<>();
         ResponseObserver<RaftResponse> observer = new ResponseObserver<>(call::complete, call::completeExceptionally);
         RaftRelayStub relay = relayStub;
+        RaftRequest sent = addSender(request);
         if (relay == null) {
-            stub.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS).call(addSender(request), observer);
+            stub.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS).call(sent, observer);
         } else {
-            relay.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS).call(addSender(request), observer);
+            relay.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS).call(sent, observer);
         }
-        return call.thenApply(this::checkIncarnations).whenComplete((response, error) -> logReachability(error));
+        return call.thenApply(response -> checkIncarnations(sent, response))
+                .whenComplete((response, error) -> logReachability(error));
     }
 
     synchronized CompletableFuture<RaftResponse> sendOrdered(RaftRequest request, long timeoutMs) {
@@ -76,7 +78,8 @@ final class RaftPeerClient {
         if (stream == null || stream.hasFailed()) {
             stream = new OrderedCallStream(relayStub == null ? stub::callInOrder : relayStub::callInOrder);
         }
-        return stream.sendRequest(addSender(request), timeoutMs).thenApply(this::checkIncarnations);
+        RaftRequest sent = addSender(request);
+        return stream.sendRequest(sent, timeoutMs).thenApply(response -> checkIncarnations(sent, response));
     }
 
     /** Returns a one-line description that stays the same while the cause does. */
@@ -94,9 +97,10 @@ final class RaftPeerClient {
                 .build();
     }
 
-    private RaftResponse checkIncarnations(RaftResponse response) {
+    private RaftResponse checkIncarnations(RaftRequest request, RaftResponse response) {
         incarnations.mergeEntries(response.getIncarnations());
-        if (response.getSenderReplaced()) {
+        // After a fence, this process may itself have replaced the request's incarnation.
+        if (response.getSenderReplaced() && request.getSenderIncarnation() == incarnations.getOwnIncarnation()) {
             incarnations.recordRefusal();
         }
         if (!response.getIsError()) {

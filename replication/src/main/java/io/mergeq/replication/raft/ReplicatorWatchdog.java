@@ -8,20 +8,24 @@ import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.collect.Maps;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.commons.lang3.reflect.MethodUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repairs the leader's replicators. SOFAJRaft's replicator can stop sending after a failed snapshot installation, and is
+ * Repairs the leader's replicators. SOFAJRaft's replicator can become {@link ReplicatorState#BROKEN}, and is
  * otherwise replaced only by an election. It can also fail to report that a learner has caught up.
  */
 final class ReplicatorWatchdog {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicatorWatchdog.class);
     private static final long STALL_TIMEOUT_MS = 10_000;
+
+    /** A peer verifies and loads a download without a request to the leader, and a new installation could cancel that. */
+    private static final long INSTALLATION_STALL_TIMEOUT_MS = 300_000;
 
     private record Stall(LogPosition position, long sinceMs) {}
 
@@ -39,6 +43,11 @@ final class ReplicatorWatchdog {
         PeerState leader = round.ownState();
         if (leader.leading()) {
             leader.membership().learnerIds().forEach(this::repeatCatchUpNotification);
+            for (String peerId : leader.membership().getMemberIds()) {
+                if (readState(peerId) == ReplicatorState.BROKEN && restartReplicator(peerId)) {
+                    LOG.info("Replaced the broken replicator of {}", peerId);
+                }
+            }
         }
         Map<String, PeerState> laggingPeers = leader.leading() && !scheduler.isDownloadActive()
                 ? Maps.filterValues(
@@ -51,7 +60,9 @@ final class ReplicatorWatchdog {
                     peerId,
                     new Stall(peer.logPosition(), nowMs),
                     (known, current) -> known.position().equals(current.position()) ? known : current);
-            if (nowMs - stall.sinceMs() >= STALL_TIMEOUT_MS && restartReplicator(peerId)) {
+            long timeoutMs =
+                    readState(peerId) == ReplicatorState.INSTALLING ? INSTALLATION_STALL_TIMEOUT_MS : STALL_TIMEOUT_MS;
+            if (nowMs - stall.sinceMs() >= timeoutMs && restartReplicator(peerId)) {
                 LOG.warn(
                         "Restarted the replication to {}, whose log has stayed at index {}",
                         peerId,
@@ -82,21 +93,32 @@ final class ReplicatorWatchdog {
         }
     }
 
-    /** Returns false if this node no longer leads, or {@code peerId} is no member. */
-    private boolean restartReplicator(String peerId) {
-        return node.writeLocked(() -> node.isLeader(false)
-                && (restartReplicator(peerId, node.listPeers(), ReplicatorType.Follower)
-                        || restartReplicator(peerId, node.listLearners(), ReplicatorType.Learner)));
+    private ReplicatorState readState(String peerId) {
+        return ReplicatorState.readState(node.readLocked(() -> findPeer(peerId))
+                .map(node.getReplicators()::getReplicator)
+                .orElse(null));
     }
 
-    private boolean restartReplicator(String peerId, List<PeerId> peers, ReplicatorType type) {
-        ReplicatorGroup replicators = node.getReplicators();
-        for (PeerId peer : peers) {
-            if (peer.getIp().equals(peerId)) {
-                replicators.stopReplicator(peer);
-                return replicators.addReplicator(peer, type);
+    /** Returns false if this node no longer leads, or {@code peerId} is no member. */
+    private boolean restartReplicator(String peerId) {
+        return node.writeLocked(() -> {
+            PeerId peer = findPeer(peerId).orElse(null);
+            if (peer == null) {
+                return false;
             }
-        }
-        return false;
+            ReplicatorGroup replicators = node.getReplicators();
+            replicators.stopReplicator(peer);
+            return replicators.addReplicator(
+                    peer, node.listPeers().contains(peer) ? ReplicatorType.Follower : ReplicatorType.Learner);
+        });
+    }
+
+    /** The caller holds the node's lock. */
+    private Optional<PeerId> findPeer(String peerId) {
+        return node.isLeader(false)
+                ? Stream.concat(node.listPeers().stream(), node.listLearners().stream())
+                        .filter(peer -> peer.getIp().equals(peerId))
+                        .findFirst()
+                : Optional.empty();
     }
 }

@@ -38,6 +38,12 @@ final class RestartGate {
         storedTerm = term;
     }
 
+    /** Returns to the state without a bound. The node must then step down, and record its stored term. */
+    synchronized void discardBound() {
+        bound = null;
+        passed = false;
+    }
+
     synchronized void recordRound(PollingRound round) {
         List<String> missingIds = round.getMissingIds();
         if (bound == null) {

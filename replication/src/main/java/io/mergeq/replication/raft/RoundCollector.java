@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 final class RoundCollector {
     static final String MISSING_STATE_MESSAGE =
             "this cluster has run or was restored, but no coordinator has its state;"
-                    + " put the state into the data directory, or run 'mergeq restore'";
+                    + " put the state into the data directory, or run 'mergeq restore'."
+                    + " To start an empty queue, create a new cluster, or delete every file named started-*";
 
     private static final Logger LOG = LoggerFactory.getLogger(RoundCollector.class);
 
@@ -45,21 +46,31 @@ final class RoundCollector {
         this.recovery = recovery;
     }
 
+    /** Returns whether this process is fenced, and no later one has replaced it. */
+    boolean isProcessFenced() {
+        return incarnations.isOwnIncarnationLatest() && incarnations.isLatestProcessFenced(incarnations.getNodeId());
+    }
+
     /** Returns the usable answers of one poll, or empty if this process had not claimed its id or another process has started. */
     Optional<PollingRound> collectRound() throws IOException, InterruptedException {
         PeerPoller.Result poll = poller.pollPeers();
         Map<String, PeerStateResponse> responses = poll.responses();
         PollingRound round = poller.createRound(responses);
-        if (!round.getMissingIds().isEmpty()) {
+        Set<String> fenceableIds = findFenceableIds(round, responses);
+        if (!round.getMissingIds().isEmpty() && fenceableIds.isEmpty()) {
             logReason("no answer from "
                     + Maps.toMap(
                             round.getMissingIds(),
                             id -> poll.failures().getOrDefault(id, "its address is not under peers")));
             return Optional.of(round);
         }
-        if (!incarnations.isOwnIncarnationLatest()) {
+        if (!incarnations.isOwnIncarnationLatest() || isProcessFenced()) {
             claimNodeId(responses);
             return Optional.empty();
+        }
+        if (!fenceableIds.stream().allMatch(incarnations::isLatestProcessFenced)) {
+            LOG.info("Fencing the voters {}, which no coordinator reaches", fenceableIds);
+            incarnations.recordFences(fenceableIds);
         }
         if (!poll.sentIncarnations().equals(incarnations.getEntries())) {
             return Optional.empty();
@@ -68,7 +79,7 @@ final class RoundCollector {
                 .entrySet()
                 .removeIf(response -> !incarnations.isLatest(
                         response.getKey(), response.getValue().getIncarnation()));
-        round = poller.createRound(responses);
+        round = createFencedRound(responses, fenceableIds);
         Set<String> idsWithoutData = findMajorityWithoutData(round, responses);
         if (!round.getMissingIds().isEmpty()) {
             logReason("peers " + round.getMissingIds()
@@ -90,7 +101,18 @@ final class RoundCollector {
         } else if (round.getMembership().learnerIds().contains(round.nodeId())) {
             logReason("it is a learner until the leader has reached it and it has caught up");
         }
-        return Optional.of(poller.createRound(responses));
+        return Optional.of(createFencedRound(responses, fenceableIds));
+    }
+
+    /** The round needs no answer from {@code fencedIds}, if enough of {@code responses} enforce that fence. */
+    private PollingRound createFencedRound(Map<String, PeerStateResponse> responses, Set<String> fencedIds) {
+        PollingRound round = poller.createRound(responses);
+        return round.withFencedIds(Sets.intersection(fencedIds, findFenceableIds(round, responses)));
+    }
+
+    private static Set<String> findFenceableIds(PollingRound round, Map<String, PeerStateResponse> responses) {
+        return round.findFenceableIds(Maps.filterValues(responses, PeerStateResponse::getEnforcesFences)
+                .keySet());
     }
 
     /** Returns the voters that have lost their storage, if they form a majority with this node and no log covers its own. */

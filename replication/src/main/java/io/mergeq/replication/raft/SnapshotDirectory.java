@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,10 @@ import org.apache.commons.lang3.StringUtils;
 /** One snapshot: the state machine's files, and a manifest of their checksums and of the snapshot's log position. */
 record SnapshotDirectory(Path root, SnapshotMeta metadata) {
     private static final String MANIFEST_NAME = "manifest";
+
+    /** The members that the manifest omits. Releases up to 0.4 neither write nor read it. */
+    private static final String MEMBERS_NAME = "members";
+
     private static final int FORMAT_VERSION = 1;
     private static final String CHECKSUM_LABEL = " crc32c=";
 
@@ -90,8 +95,9 @@ record SnapshotDirectory(Path root, SnapshotMeta metadata) {
                     Path previousFile = previousRoot.resolve(fileName);
                     return Files.exists(previousFile) && Files.isSameFile(previousFile, root.resolve(fileName));
                 }));
+        Files.write(root.resolve(MEMBERS_NAME), encodeOtherMembers());
         syncFiles();
-        fileNames.add(MANIFEST_NAME);
+        fileNames.addAll(List.of(MANIFEST_NAME, MEMBERS_NAME));
         return fileNames;
     }
 
@@ -109,6 +115,10 @@ record SnapshotDirectory(Path root, SnapshotMeta metadata) {
             throw new IOException("snapshot " + root + " is damaged: expected " + subtractLines(expected, actual)
                     + ", found " + subtractLines(actual, expected));
         }
+        Path membersFile = root.resolve(MEMBERS_NAME);
+        if (Files.exists(membersFile) && !Arrays.equals(Files.readAllBytes(membersFile), encodeOtherMembers())) {
+            throw new IOException("snapshot " + root + " is damaged: its metadata differs from " + MEMBERS_NAME);
+        }
     }
 
     /** Syncs every file and directory. SOFAJRaft's download ignores sync errors and does not sync subdirectories. */
@@ -118,6 +128,15 @@ record SnapshotDirectory(Path root, SnapshotMeta metadata) {
                 Utils.fsync(path.toFile());
             }
         }
+    }
+
+    private byte[] encodeOtherMembers() {
+        return "old_voters=%s learners=%s old_learners=%s\n"
+                .formatted(
+                        String.join(",", metadata.getOldPeersList()),
+                        String.join(",", metadata.getLearnersList()),
+                        String.join(",", metadata.getOldLearnersList()))
+                .getBytes(UTF_8);
     }
 
     private List<String> listStateFiles() throws IOException {

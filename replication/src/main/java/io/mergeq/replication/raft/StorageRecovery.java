@@ -29,6 +29,8 @@ final class StorageRecovery {
     /** With less, opening an intact log can fail, which would look like damage. */
     private static final long MIN_FREE_BYTES = 64L << 20;
 
+    private static final int MIN_FREE_FILE_COUNT = 32;
+
     private static final LogPosition UNKNOWN_POSITION = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
     private static final int MARKER_BYTES = 2 * Long.BYTES;
 
@@ -50,6 +52,7 @@ final class StorageRecovery {
     /** Leaves intact or empty storage, or throws. Calls {@code onLossAccepted} if an operator has deleted the marker file. */
     void prepareStorage(String groupId, NodeOptions options, Runnable onLossAccepted) throws IOException {
         RaftFiles.requireFreeSpace(directory, MIN_FREE_BYTES);
+        RaftFiles.requireFreeFiles(directory, MIN_FREE_FILE_COUNT);
         LogPosition syncedPosition = logEnd.readPosition();
         LogPosition position = UNKNOWN_POSITION;
         LogPosition intactPosition = LogPosition.EMPTY;

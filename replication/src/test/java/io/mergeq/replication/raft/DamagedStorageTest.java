@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.alipay.sofa.jraft.option.NodeOptions;
+import io.mergeq.replication.Membership;
 import io.mergeq.replication.RaftLogOptions;
 import io.mergeq.replication.TransportOptions;
 import java.io.IOException;
@@ -17,12 +19,13 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.IOConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DamagedStorageTest extends ClusterFixture {
     @ParameterizedTest
-    @ValueSource(strings = {"values", "manifest", "__raft_snapshot_meta"})
+    @ValueSource(strings = {"values", "manifest", "members", "__raft_snapshot_meta"})
     void refusesDamagedSnapshot(String fileName) throws IOException {
         String nodeId = startCluster(1, 50).id();
         cluster.commitUntilSnapshot();
@@ -32,6 +35,27 @@ class DamagedStorageTest extends ClusterFixture {
         assertThatThrownBy(() -> cluster.startNode(nodeId))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("damaged");
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void nodeWhoseLogCannotBeOpenedStops() throws Exception {
+        RaftSettings.setSystemProperties();
+        Membership membership = Membership.ofVoters(List.of("node"));
+        RaftNode node = new RaftNode("unopened", "node", new RestartGate(List.of()), membership);
+        NodeOptions options = new NodeOptions();
+        RaftSettings.configureNode(
+                options,
+                RaftLogOptions.createDefault(Files.createFile(directory.resolve("file"))),
+                membership,
+                new LogEndFile(directory),
+                (stateDirectory, files) -> {},
+                term -> true);
+        assertThat(node.init(options)).isFalse();
+
+        node.discardUnopenedLog();
+        node.shutdown();
+        node.join();
     }
 
     @ParameterizedTest

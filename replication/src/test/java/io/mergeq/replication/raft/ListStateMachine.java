@@ -56,6 +56,11 @@ final class ListStateMachine implements LogStateMachine<String> {
     }
 
     @Override
+    public boolean allowsFences() {
+        return !hasOldMember;
+    }
+
+    @Override
     public boolean allowsMembershipChanges() {
         return !hasOldMember;
     }

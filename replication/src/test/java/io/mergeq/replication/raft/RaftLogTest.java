@@ -138,4 +138,16 @@ class RaftLogTest extends ClusterFixture {
         assertFails(node.log().awaitReadBarrier(), Reason.UNAVAILABLE);
         assertThat(node.log().getStatus().role()).isEqualTo(Role.STOPPED);
     }
+
+    @Test
+    void largeEntryCommitsOnASlowLinkWithoutAnElection() throws IOException {
+        TestNode leader = startCluster(3);
+        long term = leader.log().getStatus().term();
+        cluster.limitBandwidth(leader.id(), 4_000);
+
+        assertThat(TestCluster.awaitSuccess(leader.proposeValue("x".repeat(12 << 20))))
+                .isTrue();
+
+        assertThat(leader.log().getStatus().term()).isEqualTo(term);
+    }
 }

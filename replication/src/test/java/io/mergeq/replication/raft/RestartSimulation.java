@@ -59,6 +59,18 @@ final class RestartSimulation {
         dead.isolated = false;
         raft.restartNode(dead);
         runUntil("the dead node returns", this::isServing);
+        if (nodes.size() == 5) {
+            restartBesideTwoDeadNodes(dead, network.drawElement(network.listPeers(dead)));
+        }
+    }
+
+    private void restartBesideTwoDeadNodes(SimulatedNode learner, SimulatedNode voter) {
+        isolateUntilDemoted(learner);
+        voter.isolated = true;
+        nodes.stream().filter(node -> !node.isolated).forEach(node -> {
+            raft.restartNode(node);
+            runUntil("a node restarts beside two dead ones", this::isServing);
+        });
     }
 
     /** A link fails, one of its ends may restart or be a learner, and then the other end dies. */

@@ -34,6 +34,9 @@ final class SimulatedNode {
     final List<Disk> oldDisks = new ArrayList<>();
     final Set<String> voterIds = new HashSet<>();
     final Map<String, Log> acknowledgedLogs = new HashMap<>();
+    /** The peers whose current process this node refuses. */
+    final Set<String> fencedIds = new HashSet<>();
+
     Disk disk;
     RestartGate gate = new RestartGate(List.of());
     ReplicationStatus.Role role = ReplicationStatus.Role.FOLLOWER;

@@ -44,6 +44,9 @@ final class SimulatedRaft {
             return;
         }
         SimulatedNode node = network.drawElement(nodes);
+        if (node.fencedIds.contains(node.id)) {
+            startIncarnation(node);
+        }
         if (!node.gate.hasPassed()) {
             pollPeers(node);
         }
@@ -61,7 +64,13 @@ final class SimulatedRaft {
         if (2 * lossCount < nodes.size() && random.nextInt(3) > 0) {
             node.disk = random.nextBoolean() ? Iterables.getLast(node.oldDisks) : network.drawElement(node.oldDisks);
             node.hasLostData = true;
+            node.fencedIds.clear();
         }
+        startIncarnation(node);
+    }
+
+    private void startIncarnation(SimulatedNode node) {
+        nodes.forEach(other -> other.fencedIds.remove(node.id));
         // Incarnations fence the messages of the earlier process.
         network.dropMessagesFrom(node);
         node.role = ReplicationStatus.Role.FOLLOWER;
@@ -86,7 +95,7 @@ final class SimulatedRaft {
     }
 
     private void pollPeers(SimulatedNode node) {
-        PollingRound round = collectRound(node);
+        PollingRound round = fenceSilentVoters(node, collectRound(node));
         node.gate.recordRound(round);
         if (node.gate.needsCopy(round)) {
             node.raiseTerm(round.getMaxPeerTerm());
@@ -94,6 +103,29 @@ final class SimulatedRaft {
                     .findMostRecentPeerId()
                     .ifPresent(id -> node.storeLog(network.getNode(id).disk.log()));
         }
+    }
+
+    /** Exchanges the fences with the peers that have answered. */
+    private PollingRound fenceSilentVoters(SimulatedNode node, PollingRound round) {
+        List<SimulatedNode> peers =
+                round.peerStates().keySet().stream().map(network::getNode).toList();
+        Set<String> fencedIds =
+                round.findFenceableIds(network.collectIds(peer -> peers.contains(peer) && peer.gate.hasPassed()));
+        node.fencedIds.addAll(fencedIds);
+        peers.forEach(peer -> node.fencedIds.addAll(peer.fencedIds));
+        peers.forEach(peer -> peer.fencedIds.addAll(node.fencedIds));
+        return round.withFencedIds(fencedIds);
+    }
+
+    /** A process that is refused for a fence passes its gate again. */
+    private void sendRequest(SimulatedNode sender, SimulatedNode peer, Runnable handler) {
+        network.sendMessage(sender, peer, () -> {
+            if (!peer.fencedIds.contains(sender.id)) {
+                handler.run();
+            } else {
+                network.sendMessage(peer, sender, () -> sender.fencedIds.add(sender.id));
+            }
+        });
     }
 
     /** A fault loses an answer, or lets one through a partition. */
@@ -120,7 +152,7 @@ final class SimulatedRaft {
         node.voterIds.clear();
         node.voterIds.add(node.id);
         network.listPeers(node)
-                .forEach(peer -> network.sendMessage(node, peer, () -> {
+                .forEach(peer -> sendRequest(node, peer, () -> {
                     if (peer.gate.allowsVote(term, peer.disk.log().position)) {
                         peer.raiseTerm(term);
                         if (peer.disk.term() == term
@@ -168,7 +200,7 @@ final class SimulatedRaft {
         long term = leader.disk.term();
         Log log = leader.disk.log();
         network.listPeers(leader)
-                .forEach(peer -> network.sendMessage(leader, peer, () -> {
+                .forEach(peer -> sendRequest(leader, peer, () -> {
                     if (peer.gate.allowsLeader(term) && term >= peer.disk.term()) {
                         peer.raiseTerm(term);
                         peer.role = ReplicationStatus.Role.FOLLOWER;

@@ -1,11 +1,16 @@
 package io.mergeq.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.alipay.sofa.jraft.util.ThreadId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.commons.lang3.reflect.MethodUtils;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTransferTest extends ClusterFixture {
@@ -50,6 +55,42 @@ class SnapshotTransferTest extends ClusterFixture {
 
         stopLearnerReplicator();
 
+        TestCluster.waitUntil(() -> learner.log().getStatus().ready());
+        cluster.assertConsistent();
+    }
+
+    /** The order of a probe, a compaction of the log, a second trigger and the probe's rejection is forced under the lock. */
+    @Test
+    void replicatorIsReplacedIfAProbeIsRejectedDuringItsInstallation() throws Exception {
+        String learnerId = startCluster(3, 10, Duration.ofSeconds(1)).id();
+        stopUntilDemoted(learnerId);
+        cluster.commitUntilSnapshot();
+        cluster.commitUntilSnapshot();
+        cluster.waitForLeader().proposeValue("x".repeat(2 << 20)).join();
+        cluster.commitUntilSnapshot();
+        cluster.limitBandwidth(learnerId, 1_000);
+        TestNode learner = cluster.startNode(learnerId);
+        TestCluster.waitUntil(() -> Files.exists(cluster.getDirectory(learnerId).resolve("snapshots/temp")));
+        RaftNode leader = getLeaderNode();
+        long nextIndex = leader.getLastLogIndex() + 1;
+        ThreadId lock =
+                leader.getReplicators().getReplicator(leader.listLearners().get(0));
+
+        Object replicator = lock.lock();
+        try {
+            MethodUtils.invokeMethod(replicator, true, "resetInflights");
+            for (long probedIndex : List.of(nextIndex, 2L)) {
+                FieldUtils.writeField(replicator, "nextIndex", probedIndex, true);
+                lock.lock();
+                MethodUtils.invokeMethod(replicator, true, "sendProbeRequest");
+            }
+            assertThat(ReplicatorState.readState(lock)).isEqualTo(ReplicatorState.INSTALLING);
+        } finally {
+            lock.unlock();
+        }
+
+        // The timeout for a stalled log would take 15 s.
+        await().atMost(Duration.ofSeconds(10)).until(() -> ReplicatorState.readState(lock) == ReplicatorState.ABSENT);
         TestCluster.waitUntil(() -> learner.log().getStatus().ready());
         cluster.assertConsistent();
     }
