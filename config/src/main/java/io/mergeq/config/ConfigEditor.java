@@ -24,7 +24,7 @@ public record ConfigEditor(Path file) {
 
     /** Edits a coordinator's file. */
     public void setPeers(List<Peer> peers) throws IOException {
-        setField("peers", peers.stream().map(Peer::toYaml).toList());
+        writeDifference(file, convertPeers(CoordinatorConfig.load(file).peers()), convertPeers(peers));
     }
 
     /** Turns a copy of a coordinator's file into that of {@code self}. */
@@ -74,6 +74,11 @@ public record ConfigEditor(Path file) {
     /** Edits a users file. */
     public void setUsers(List<User> users) throws IOException {
         writeDifference(file, UsersFile.toYaml(UsersFile.load(file)), UsersFile.toYaml(users));
+    }
+
+    private static YamlDocument convertPeers(List<Peer> peers) {
+        return new YamlDocument()
+                .putField("peers", peers.stream().map(Peer::toYaml).toList());
     }
 
     private void setField(String key, Object value) throws IOException {

@@ -55,9 +55,8 @@ record YamlPatch(Yaml yaml, Path directory) {
                     mapping, oldValue instanceof YamlDocument oldSection ? oldSection : new YamlDocument(), section);
             return mapping;
         }
-        if (node instanceof SequenceNode sequence
-                && oldValue instanceof List<?> oldElements
-                && newValue instanceof List<?> newElements) {
+        if (node instanceof SequenceNode sequence && newValue instanceof List<?> newElements) {
+            List<?> oldElements = oldValue instanceof List<?> list ? list : List.of();
             List<Node> elements = newElements.stream()
                     .map(element -> findOrCreateElement(sequence, oldElements, element))
                     .toList();
@@ -75,9 +74,16 @@ record YamlPatch(Yaml yaml, Path directory) {
     /** Only lists of paths and sections are known to have the order of the file. */
     private Node findOrCreateElement(SequenceNode sequence, List<?> oldElements, Object element) {
         int index = findIndex(oldElements, oldElement -> areEqual(oldElement, element));
-        return index >= 0 && (element instanceof Path || element instanceof YamlDocument)
-                ? sequence.getValue().get(index)
-                : createNode(element);
+        if (index >= 0 && (element instanceof Path || element instanceof YamlDocument)) {
+            return sequence.getValue().get(index);
+        }
+        Node created = createNode(element);
+        return sequence.getValue().stream()
+                .filter(node -> node instanceof ScalarNode scalar
+                        && created instanceof ScalarNode expected
+                        && scalar.getValue().equals(expected.getValue()))
+                .findFirst()
+                .orElse(created);
     }
 
     private boolean areEqual(Object first, Object second) {

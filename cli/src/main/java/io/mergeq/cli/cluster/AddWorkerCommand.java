@@ -5,17 +5,20 @@ import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.LabelOption;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.Credentials;
 import io.mergeq.config.Token;
 import io.mergeq.config.WorkerConfig;
 import io.mergeq.config.WorkerCredential;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,7 +55,6 @@ final class AddWorkerCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ClusterDirectory directory = directoryOption.requireCluster();
-        WorkerCredential.Kind kind = forJobs ? WorkerCredential.Kind.AGENT : WorkerCredential.Kind.WORKER;
         List<AddedWorker> workers = new ArrayList<>();
         try (FileChannel unused = directory.acquireLock()) {
             Credentials credentials = directory.loadCoordinatorCredentials().get(0);
@@ -66,10 +68,21 @@ final class AddWorkerCommand implements Callable<Integer> {
                         ClusterDirectory.findLatestIssueTimeMs(List.of(previousFile), name)
                                 .orElse(0),
                         credentials.revocationTimesMs().get().getOrDefault(name, 0L) + 1);
-                Token token = new WorkerCredential(kind, name, issuedAtMs).createToken(credentials.peerToken());
-                Path file =
-                        directory.writeAddedWorker(labels.applyLabels(template).withIdentity(name, token));
-                workers.add(new AddedWorker(name, file.toString()));
+                Token token = new WorkerCredential(chooseKind(previousFile, name), name, issuedAtMs)
+                        .createToken(credentials.peerToken());
+                UnaryOperator<WorkerConfig> update =
+                        config -> labels.applyLabels(config).withIdentity(name, token);
+                if (Files.exists(previousFile)) {
+                    new ConfigEditor(previousFile).updateWorker(update);
+                } else {
+                    directory.writeAddedWorker(update.apply(template));
+                }
+                // A local cluster starts its own workers from their directories.
+                Path localFile = NodeRole.WORKER.getConfigFile(directory.root().resolve(name));
+                if (!forJobs && directory.listNodeDirectories(NodeRole.WORKER).contains(localFile.getParent())) {
+                    new ConfigEditor(localFile).updateWorker(update);
+                }
+                workers.add(new AddedWorker(name, previousFile.toString()));
             }
         }
         output.printResult(
@@ -77,5 +90,14 @@ final class AddWorkerCommand implements Callable<Integer> {
                 writer -> workers.forEach(worker -> writer.printf(
                         "Added worker %s, with the configuration %s%n", worker.name(), worker.workerConfig())));
         return ExitStatus.SUCCESS;
+    }
+
+    private WorkerCredential.Kind chooseKind(Path previousFile, String name) {
+        boolean wasAgent = Files.exists(previousFile)
+                && WorkerCredential.parseToken(WorkerConfig.load(previousFile, Optional.of(name))
+                                .token())
+                        .filter(credential -> credential.kind() == WorkerCredential.Kind.AGENT)
+                        .isPresent();
+        return forJobs || wasAgent ? WorkerCredential.Kind.AGENT : WorkerCredential.Kind.WORKER;
     }
 }

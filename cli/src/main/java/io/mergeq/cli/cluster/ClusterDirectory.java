@@ -139,14 +139,13 @@ public record ClusterDirectory(Path root) {
                 .toList();
     }
 
-    /** Writes the self-contained directory of a worker that {@code config} derives from the template, and returns its file. */
-    Path writeAddedWorker(WorkerConfig config) throws IOException {
+    /** Writes the self-contained directory of a worker that {@code config} derives from the template. */
+    void writeAddedWorker(WorkerConfig config) throws IOException {
         Path directory = getAddedWorkerDirectory(config.name());
         Path file = NodeRole.WORKER.getConfigFile(directory);
         new ConfigEditor(file)
                 .writeWorker(
                         NodeRole.WORKER.getConfigFile(getWorkerTemplateDirectory()), relocateWorker(config, directory));
-        return file;
     }
 
     /** Returns the latest issue time of the tokens of {@code workerName} in this directory. */

@@ -2,6 +2,7 @@ package io.mergeq.cli.cluster;
 
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.node.ProcessLock;
 import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.coordinator.CoordinatorStorage;
@@ -73,7 +74,7 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
 
     private void requireStoppedNodes() throws IOException {
         List<String> runningNames = LocalCluster.load(directory).listAllNodes().stream()
-                .filter(LocalNode::isRunning)
+                .filter(node -> ProcessLock.findOwner(node.dataDirectory()).isPresent())
                 .map(LocalNode::name)
                 .toList();
         if (!runningNames.isEmpty()) {

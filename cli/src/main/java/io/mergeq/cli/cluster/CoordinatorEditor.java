@@ -11,6 +11,7 @@ import io.mergeq.config.ClientTls;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.DirectoryMarker;
 import io.mergeq.config.HostPort;
 import io.mergeq.config.LoopbackPorts;
 import io.mergeq.config.Peer;
@@ -20,6 +21,7 @@ import io.mergeq.config.WorkerConfig;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.LinkedHashMap;
@@ -36,6 +38,8 @@ final class CoordinatorEditor {
     private static final String REMOVED_SUFFIX = ".removed";
     private static final Pattern DIRECTORY_NAME =
             Pattern.compile(NodeRole.COORDINATOR + "-(\\d{1,9})(" + Pattern.quote(REMOVED_SUFFIX) + ")?");
+
+    private static final Pattern LOG_NAME = Pattern.compile(".*\\.log(\\.\\d+)?");
 
     private final ClusterDirectory directory;
     private final Map<Path, CoordinatorConfig> coordinators = new LinkedHashMap<>();
@@ -132,21 +136,15 @@ final class CoordinatorEditor {
         Path staging = getStagingDirectory(added.id());
         PrivateFiles.createDirectories(staging);
         List<Peer> peers = updatePeers(List.of(added), removedNames);
-        try (Stream<Path> files =
-                Files.list(coordinators.keySet().iterator().next().resolveSibling(""))) {
-            for (Path file : files.filter(Files::isRegularFile)
-                    .filter(file -> !String.valueOf(file.getFileName()).contains(".log"))
-                    .toList()) {
-                Files.copy(
-                        file,
-                        staging.resolve(file.getFileName()),
-                        StandardCopyOption.COPY_ATTRIBUTES,
-                        StandardCopyOption.REPLACE_EXISTING);
-            }
-        }
+        copySettings(coordinators.keySet().iterator().next().resolveSibling(""), staging);
         ConfigEditor editor = new ConfigEditor(NodeRole.COORDINATOR.getConfigFile(staging));
-        editor.setSelf(added);
         editor.setPeers(peers);
+        editor.setSelf(added);
+        if (isLocalCluster()) {
+            editor.updateCoordinator(config -> config.dataDirectory().startsWith(staging)
+                    ? config
+                    : config.withDataDirectory(staging.resolve("data")));
+        }
         if (firstCoordinator.tls().isPresent()) {
             editor.setTls(issueCertificate(
                     staging,
@@ -161,6 +159,25 @@ final class CoordinatorEditor {
     void removeCoordinators(List<String> names) throws IOException {
         updatePeers(List.of(), names);
         archiveDirectories(names);
+    }
+
+    /** Copies everything that a configuration can name, and no data directory or log. */
+    private void copySettings(Path source, Path target) throws IOException {
+        for (Path entry : MoreFiles.listFiles(source)) {
+            String name = String.valueOf(entry.getFileName());
+            if (Files.isRegularFile(entry) && !LOG_NAME.matcher(name).matches()) {
+                PrivateFiles.createDirectories(target);
+                Files.copy(
+                        entry,
+                        target.resolve(name),
+                        StandardCopyOption.COPY_ATTRIBUTES,
+                        StandardCopyOption.REPLACE_EXISTING);
+            } else if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)
+                    && !entry.equals(firstCoordinator.dataDirectory())
+                    && !DirectoryMarker.isAnyPresentIn(entry)) {
+                copySettings(entry, target.resolve(name));
+            }
+        }
     }
 
     private List<Peer> updatePeers(List<Peer> added, List<String> removedNames) throws IOException {

@@ -1,9 +1,14 @@
 package io.mergeq.cli.cluster;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.config.ClientConfig;
+import io.mergeq.config.PrivateFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,11 +35,25 @@ public final class LocalCluster {
                 nodes.add(LocalNode.load(role, nodeDirectory));
             }
         }
-        return new LocalCluster(directory, List.copyOf(nodes));
+        Multiset<Path> dataDirectories = HashMultiset.create(Lists.transform(nodes, LocalNode::dataDirectory));
+        return new LocalCluster(
+                directory,
+                nodes.stream()
+                        .map(node ->
+                                dataDirectories.count(node.dataDirectory()) > 1 ? node.withSharedDataDirectory() : node)
+                        .toList());
     }
 
     /** Starts the nodes that are down, and returns when all are ready. */
     public ClusterReport startNodes(NodeLifetime lifetime) {
+        for (LocalNode node : nodes) {
+            if (node.sharesDataDirectory()) {
+                throw new CommandException(
+                        ExitStatus.USAGE_ERROR,
+                        node.name() + " and another node have the data_directory " + node.dataDirectory()
+                                + ", so they cannot run on one machine");
+            }
+        }
         return new ClusterStarter(nodes, createInspector(), lifetime).startCluster();
     }
 
@@ -43,18 +62,28 @@ public final class LocalCluster {
     }
 
     /** Stops every node. Workers go first, so that they can still close their sessions. */
-    void stopAllNodes() {
+    void stopAllNodes() throws IOException {
+        Files.deleteIfExists(getRestartFile());
         stopNodes(listNodes(NodeRole.WORKER));
         stopNodes(listNodes(NodeRole.COORDINATOR));
     }
 
-    /** Restarts those of {@code selected} that are running, one at a time, so that the queue keeps working. Returns their names. */
-    List<String> restartNodes(List<LocalNode> selected) {
+    /**
+     * Restarts those of {@code selected} that are running, one at a time, so that the queue keeps working. A node that an
+     * interrupted call has stopped comes first. Returns their names.
+     */
+    List<String> restartNodes(List<LocalNode> selected) throws IOException {
+        String interruptedName = Files.exists(getRestartFile()) ? Files.readString(getRestartFile()) : "";
         List<LocalNode> coordinators = listNodes(NodeRole.COORDINATOR).stream()
                 .filter(LocalNode::isRunning)
                 .toList();
-        List<LocalNode> running = selected.stream().filter(LocalNode::isRunning).toList();
+        List<LocalNode> running = Stream.concat(
+                        nodes.stream().filter(node -> node.name().equals(interruptedName)),
+                        selected.stream().filter(LocalNode::isRunning))
+                .distinct()
+                .toList();
         for (LocalNode node : running) {
+            PrivateFiles.replaceFile(getRestartFile(), node.name());
             stopNodes(List.of(node));
             new LocalCluster(
                             directory,
@@ -62,6 +91,7 @@ public final class LocalCluster {
                                     .distinct()
                                     .toList())
                     .startNodes(NodeLifetime.DETACHED);
+            Files.delete(getRestartFile());
         }
         return running.stream().map(LocalNode::name).toList();
     }
@@ -72,6 +102,11 @@ public final class LocalCluster {
 
     public List<LocalNode> listNodes(NodeRole role) {
         return nodes.stream().filter(node -> node.getRole() == role).toList();
+    }
+
+    /** Returns the file that names the node that {@link #restartNodes} is restarting. */
+    private Path getRestartFile() {
+        return directory.root().resolve("restarting");
     }
 
     private ClusterInspector createInspector() {

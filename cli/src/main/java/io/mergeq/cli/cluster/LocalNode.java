@@ -13,15 +13,25 @@ import java.util.Optional;
  *
  * @param directory holds the node's configuration and logs
  * @param coordinator the node's configuration if it is a coordinator
+ * @param sharesDataDirectory whether another node has the same path, so that the two are meant for different machines
  */
-public record LocalNode(String name, Path directory, Path dataDirectory, Optional<CoordinatorConfig> coordinator) {
+public record LocalNode(
+        String name,
+        Path directory,
+        Path dataDirectory,
+        Optional<CoordinatorConfig> coordinator,
+        boolean sharesDataDirectory) {
     static LocalNode load(NodeRole role, Path directory) {
         if (role == NodeRole.WORKER) {
             WorkerConfig config = WorkerConfig.load(role.getConfigFile(directory));
-            return new LocalNode(config.name(), directory, config.dataDirectory(), Optional.empty());
+            return new LocalNode(config.name(), directory, config.dataDirectory(), Optional.empty(), false);
         }
         CoordinatorConfig config = CoordinatorConfig.load(role.getConfigFile(directory));
-        return new LocalNode(config.nodeId(), directory, config.dataDirectory(), Optional.of(config));
+        return new LocalNode(config.nodeId(), directory, config.dataDirectory(), Optional.of(config), false);
+    }
+
+    LocalNode withSharedDataDirectory() {
+        return new LocalNode(name, directory, dataDirectory, coordinator, true);
     }
 
     public NodeRole getRole() {
@@ -40,8 +50,9 @@ public record LocalNode(String name, Path directory, Path dataDirectory, Optiona
                 .orElse(List.of());
     }
 
+    /** The owner of a shared data directory can be any of its nodes, and does not run from {@link #directory}. */
     public Optional<ProcessHandle> findProcess() {
-        return ProcessLock.findOwner(dataDirectory);
+        return sharesDataDirectory ? Optional.empty() : ProcessLock.findOwner(dataDirectory);
     }
 
     public boolean isRunning() {

@@ -79,7 +79,13 @@ final class RotateTokenCommand implements Callable<Integer> {
                         .filter(worker -> files.contains(NodeRole.WORKER.getConfigFile(worker.directory())))
                         .forEach(nodes::add);
             }
-            Result result = new Result(cluster.restartNodes(nodes), step.advice);
+            boolean hasNoOldSecret =
+                    step == Step.FINISH && credentials.peerTokens().previous().isEmpty();
+            Result result = new Result(
+                    cluster.restartNodes(nodes),
+                    hasNoOldSecret
+                            ? "The files have no old secret, so none was removed. To replace the current secret, run the step 'begin'."
+                            : step.advice);
             output.printResult(result, writer -> {
                 result.restartedNodes().forEach(name -> writer.println("Restarted " + name));
                 writer.println(result.message());

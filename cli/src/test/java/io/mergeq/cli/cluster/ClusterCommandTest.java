@@ -292,6 +292,54 @@ class ClusterCommandTest {
                 .isEqualTo(added);
     }
 
+    @Test
+    void processOnASharedDataDirectoryBelongsToNoNode(@TempDir Path dataDirectory) throws IOException {
+        runClusterCommand("init", "a.invalid", "b.invalid", "c.invalid").assertSuccess();
+        for (String name : List.of("coordinator-1", "coordinator-3")) {
+            new ConfigEditor(root.resolve(name).resolve("coordinator.yaml"))
+                    .updateCoordinator(config -> config.withDataDirectory(dataDirectory));
+        }
+
+        assertThat(LocalCluster.load(new ClusterDirectory(root)).listNodes(NodeRole.COORDINATOR))
+                .map(LocalNode::sharesDataDirectory)
+                .containsExactly(true, false, true);
+    }
+
+    @Test
+    void replacedWorkerTokenKeepsTheSettings() throws IOException {
+        runClusterCommand("init", "a.invalid").assertSuccess();
+        runClusterCommand("add-worker", "--label=arm", "builder").assertSuccess();
+        Path file = root.resolve("workers/builder/worker.yaml");
+        WorkerConfig before = WorkerConfig.load(file);
+
+        runClusterCommand("remove-worker", "builder").assertSuccess();
+        runClusterCommand("add-worker", "builder").assertSuccess();
+
+        WorkerConfig after = WorkerConfig.load(file);
+        assertThat(after.token()).isNotEqualTo(before.token());
+        assertThat(after.labels()).isEqualTo(before.labels());
+    }
+
+    @Test
+    void addedCoordinatorGetsSubdirectoriesAndCommentsButNoData() throws IOException {
+        runClusterCommand("init", "a.invalid").assertSuccess();
+        Path first = root.resolve("coordinator-1");
+        for (String name : List.of("keys/signing", "data/raft/identity", "node.log")) {
+            Files.createDirectories(first.resolve(name).getParent());
+            Files.writeString(first.resolve(name), "");
+        }
+        Path file = first.resolve("coordinator.yaml");
+        Files.writeString(file, Files.readString(file).replace("- id: coordinator-1", "- id: coordinator-1 # Rack 7."));
+        CoordinatorEditor editor = new CoordinatorEditor(new ClusterDirectory(root));
+
+        Path added = editor.addCoordinator(editor.defineCoordinator("b.invalid", Optional.empty()), List.of());
+
+        assertThat(added.resolve("keys/signing")).exists();
+        assertThat(added.resolve("data")).doesNotExist();
+        assertThat(added.resolve("node.log")).doesNotExist();
+        assertThat(file).content().contains("# Rack 7.", "coordinator-2");
+    }
+
     private CommandResult runClusterCommand(String subcommand, String... arguments) {
         return InProcessCommands.runCommand(
                 Stream.concat(Stream.of("cluster", subcommand, "--data-dir=" + root), Arrays.stream(arguments))
