@@ -4,6 +4,6 @@ Found by a model, as tester. Its 1,000 changes inherited 100 million targets, al
 
 **Cause.** The limits read the request, and the state machine then added the targets of each parent.
 
-**Fix.** Admission computes the stored targets, and rules version 4 bounds them too. In an older log, the stack children of an entry that inherits over 20 million targets are rejected; no release could have acknowledged it. A smaller entry that does not fit needs one start with a larger `-Xmx`. [Exits from waits](waits-and-evidence.md) has the design, the options that failed and the cost.
+**Fix.** Admission computes the stored targets, and rules version 4 bounds them too. In an older log, the stack children of an entry that inherits over 20 million targets are rejected if the operator asks for it. The first fix rejected them always, but release 0.4 with a large heap can apply such an entry and acknowledge its retry. A smaller entry that does not fit needs one start with a larger `-Xmx`. [Exits from waits](waits-and-evidence.md) has the design, the options that failed and the cost.
 
 **Test.** `PendingChangeLimitTest.refusesAStackWhoseInheritedTargetsExceedALimit`, `OversizedStacksTest`.

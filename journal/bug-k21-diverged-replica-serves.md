@@ -1,10 +1,16 @@
-# A diverged replica served an idle queue without limit (partly fixed)
+# A diverged replica served wrong state
 
-Known from [rules-version.md](rules-version.md). Replicas compare digests only at a log entry, and an idle queue has none. A replica diverges in its replay, so each
-coordinator now commits an entry 1 s and 31 s after it is ready, if that entry would have a digest. I first let the leader commit one every 30 s, but an idle queue then never stops writing.
+Known from [rules-version.md](rules-version.md). Replicas compared digests only every 30 s, and served meanwhile.
 
-**Test.** `RestartedReplicaTest.restartedReplicaThatHasDivergedStopsOnAnIdleQueue`.
+**Why one replay of 600 differed.** At a landing, release 0.3 evaluates every dependent that its `OmissionIndex` lists. The index has surplus entries, which depend on when that process loaded its snapshot.
+A surplus evaluation has an effect only on a change that still has dependencies and at least eight conclusive builds (`canHaveDueVerdict`). No function of the stored state equals that index, so a replica can only know that it may differ.
 
-**What remains.** A diverged replica can still serve for up to 33 s. The known divergence needs a log of release 0.3, and that journal shows that no function of the stored state avoids it.
+**Fix.** `StateVerification` withholds readiness, reads, the results of writes and event streams until a majority has the same digest at a later entry. That applies after each start from rules version 4 on,
+and after a landing under version 2 beside such a change. Two `AdvanceTime` commands in one entry request a digest, so the check takes one commit and needs no new format. Older releases answer only at the next 30 s interval,
+which is why an ordinary start beside them does not wait.
 
-**Cost.** At most two entries per start.
+**Tests.** `RestartedReplicaTest`, `StateVerificationTest`.
+
+**What remains.** A single coordinator has nobody to compare with, and a majority can replay that landing alike but unlike release 0.3. The deferred failure of that change is then evaluated at its next event instead.
+
+**Cost.** One entry per start, and a restarted coordinator is ready one commit later. If it differs from its only live peer, it serves nothing until a third decides.

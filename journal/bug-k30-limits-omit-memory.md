@@ -1,6 +1,23 @@
-# The limits omit some memory (open)
+# The limits omitted some memory (three parts fixed, one open)
 
-Found by a model. The memory limit omits builds and branch sizes, the limits on pending changes are approximate, a request of 30 MiB causes an election, and a build with over 8 MiB of
-payloads is not sent until its dependencies are final. See [code-audit.md](code-audit.md) and [overload.md](overload.md).
+Found by a model. See [code-audit.md](code-audit.md) and [overload.md](overload.md).
 
-No fix has been attempted, and no test shows it yet.
+| Part | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| The limits on pending changes were approximate | Each coordinator counted only its own submissions | `SubmissionAdmission` on the leader counts those that are not applied yet, and refuses the new changes of a call together | `SubmissionAdmissionTest` |
+| The memory limit omitted builds and branch sizes | A branch was admitted before its analysis | The leader sees the analyzed branch, and adds up the builds every 5 s | The same |
+| A request of 30 MiB caused an election | SOFAJRaft read and verified the whole entry for each heartbeat and vote that needed its term. An append also had the timeout of a heartbeat, whatever its size | `LargeEntryCache`. The timeout grows by 1 ms per kB beyond 1 MiB, which alone still left 13 terms. With both, six requests on a starved machine caused two elections, so a batch is also committed in parts of 5 MiB | `LargeEntryCacheTest`, `RaftLogTest.largeEntryCommitsOnASlowLinkWithoutAnElection` |
+
+**Cost.** The rejection `QUEUE_FULL`, from rules version 4 on. Near a limit, a request that would fit can be refused together with a concurrent one.
+
+## Open: a build with over 8 MiB of payloads
+
+Such a build is not sent, holds its slot for 30 s, and `explain` names the limit. Its change is built once enough dependencies are final, so the verdict is right, but later.
+
+| Option | Why not |
+| --- | --- |
+| A higher limit, or several messages | A worker holds the requests of all its slots in a heap of 256 MiB, so some limit must remain |
+| Refuse submissions beyond 8 MiB in total | It refuses valid changes to avoid a delay |
+| Reject the funding | The planner proposes the same path in every round. It must not read payloads, whose size reveals a simulation's ground truth |
+
+`SizeLimitTest.changesLandWhenTheirPayloadsExceedTheMessageLimitTogether` shows the extra build.

@@ -1,5 +1,10 @@
 # A starved cluster is unavailable (open)
 
-Found by a model. A cluster without enough CPU, or far past saturation, is unavailable or runs no builds. See [cpu-starvation.md](cpu-starvation.md) and [overload.md](overload.md).
+Found by a model. A cluster without enough CPU, or far past saturation, is unavailable or runs no builds. Nothing is lost, and it recovers with the load.
 
-No fix has been attempted, and no test shows it yet.
+**Without CPU** no fix exists: an answer needs a majority to run. [Adaptive timeouts](cpu-starvation.md) removed the elections. With 48 busy loops on the cluster's two cores, requests then failed on their deadline of 3 s, and a longer one only moves that point.
+
+**Past saturation** three rules for shedding were [measured](overload.md). None kept the slots full at 1,200 submissions a second, 360 times the scale target, because refusals themselves take the CPU.
+Refusing before the linearizable read would refuse the retry of an accepted id. A rate limit in front of the coordinators avoids it.
+
+No test shows it, because the result depends on the machine.

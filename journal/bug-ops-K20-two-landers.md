@@ -7,3 +7,8 @@ Found by a model, as tester. A surviving cluster landed a change that its restor
 **Test.** `FenceGuardTest`.
 
 **Cost.** Each landing reads the fence's message, and each direct push lists the remote's refs once more. Two clusters can no longer land in one repository. The claim follows the first election, so a predecessor can land until then, or for as long as the successor cannot reach the remote. A predecessor on release 0.4 ignores the owner.
+
+## Before the claim
+
+A cluster that reaches neither its predecessor nor the remote cannot stop that predecessor, so no fix exists for those landings. It can avoid a promise that they would break: `CancellationCheck` refuses to cancel an
+inherited change until this epoch owns the fence and has recorded the mainline. `FenceGuardTest.inheritedChangeIsCancelledOnlyAfterTheClaim` covers it. Such cancellations get status 503 while the remote is unreachable.

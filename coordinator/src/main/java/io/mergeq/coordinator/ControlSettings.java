@@ -10,4 +10,21 @@ import io.mergeq.planner.Policy;
  * @param leaseMarginMs how long after the end of a lease the leader waits before it releases the session's slots
  */
 public record ControlSettings(
-        String nodeId, int initialBudget, Policy policy, long leaseMs, long leaseMarginMs, long suspicionTimeoutMs) {}
+        String nodeId,
+        int initialBudget,
+        Policy policy,
+        long leaseMs,
+        long leaseMarginMs,
+        long suspicionTimeoutMs,
+        PendingLimits pendingLimits) {
+    /** Creates settings without limits on the pending changes. */
+    public ControlSettings(
+            String nodeId,
+            int initialBudget,
+            Policy policy,
+            long leaseMs,
+            long leaseMarginMs,
+            long suspicionTimeoutMs) {
+        this(nodeId, initialBudget, policy, leaseMs, leaseMarginMs, suspicionTimeoutMs, PendingLimits.NONE);
+    }
+}

@@ -21,6 +21,7 @@ import io.mergeq.coordinator.health.TargetGraphCheck;
 import io.mergeq.coordinator.http.HttpServer;
 import io.mergeq.coordinator.jobs.JobClaimEndpoint;
 import io.mergeq.coordinator.jobs.JobScheduler;
+import io.mergeq.coordinator.landing.CancellationCheck;
 import io.mergeq.coordinator.landing.FenceGuard;
 import io.mergeq.coordinator.landing.Lander;
 import io.mergeq.coordinator.landing.LanderThread;
@@ -54,6 +55,8 @@ import io.mergeq.replication.raft.RaftLogFactory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -71,17 +74,17 @@ public final class CoordinatorNode implements AutoCloseable {
 
     private CoordinatorNode() {}
 
-    /** Starts a coordinator without a launcher. */
+    /** Starts a coordinator without a configuration file, and so without a launcher. */
     public static CoordinatorNode start(CoordinatorConfig config) throws IOException {
         return start(config, Optional.empty());
     }
 
     /** Starts a coordinator, and returns without waiting for its peers. */
-    public static CoordinatorNode start(CoordinatorConfig config, Optional<LauncherConfig> launcher)
-            throws IOException {
+    public static CoordinatorNode start(CoordinatorConfig config, Optional<Path> configFile) throws IOException {
+        Optional<LauncherConfig> launcher = configFile.flatMap(LauncherConfig::findForCoordinator);
         CoordinatorNode node = new CoordinatorNode();
         try {
-            node.openResources(config, launcher);
+            node.openResources(config, launcher, new StartMarkers(config, configFile));
             return node;
         } catch (IOException | RuntimeException e) {
             node.close();
@@ -110,7 +113,8 @@ public final class CoordinatorNode implements AutoCloseable {
         }
     }
 
-    private void openResources(CoordinatorConfig config, Optional<LauncherConfig> launcher) throws IOException {
+    private void openResources(CoordinatorConfig config, Optional<LauncherConfig> launcher, StartMarkers markers)
+            throws IOException {
         ControlSettings settings = NodeOptions.createControlSettings(config);
         QueueStore store = QueueStore.openOnDisk(config.dataDirectory().resolve("history"), loop::stopWithError);
         addCloseAction(store::close);
@@ -125,11 +129,12 @@ public final class CoordinatorNode implements AutoCloseable {
         addCloseAction(transport::close);
         QueueReplica replica = new QueueReplica(loop, plannerLoop, Clock.systemUTC(), store, settings.policy());
         replica.startReadReplica(readLoop);
+        replica.startReplay();
         ModeCheck modeCheck = new ModeCheck(config.repository().isPresent(), store);
         ManagedLog<Proposal> log = RaftLogFactory.startLog(
-                NodeOptions.createLogOptions(config),
+                NodeOptions.createLogOptions(config, markers.hasStarted()),
                 transport,
-                new StateThreadAdapter(loop, replica, store, modeCheck, () -> CoordinatorStorage.recordStart(config)));
+                new StateThreadAdapter(loop, replica, store, modeCheck, markers::recordStart));
         addCloseAction(log::close);
 
         Controller controller = new Controller(
@@ -172,6 +177,10 @@ public final class CoordinatorNode implements AutoCloseable {
             return Optional.empty();
         }
         RepositoryConfig repository = config.repository().get();
+        // Otherwise this would show only once the node leads.
+        repository.landing().signingKey().filter(key -> !Files.isReadable(key)).ifPresent(key -> {
+            throw new ConfigException("cannot read landing.signing_key " + key);
+        });
         Optional<CodeHost> codeHost =
                 repository.codeHost().map(host -> CodeHosts.createClient(host, repository.landing()));
         Mirror writableMirror = Mirror.open(
@@ -187,8 +196,8 @@ public final class CoordinatorNode implements AutoCloseable {
         LandingOptions options = LandingOptions.fromConfig(repository.landing());
         LandingQueue landingQueue = LandingQueue.of(service, store::findSubmission);
         String lineage = CoordinatorConfig.getLineage(config.clusterId());
-        MainlineRecorder recorder = new MainlineRecorder(
-                landingQueue, mirror, inspector, options, new FenceGuard(landingQueue, mirror, options, lineage));
+        FenceGuard fence = new FenceGuard(landingQueue, mirror, options, lineage);
+        MainlineRecorder recorder = new MainlineRecorder(landingQueue, mirror, inspector, options, fence);
         BranchService branches = BranchService.start(config, service, mirror, targets, options.commits(), recorder);
         addCloseAction(branches::close);
         if (repository.isShadow()) {
@@ -202,7 +211,7 @@ public final class CoordinatorNode implements AutoCloseable {
                     LandingGuard.NONE,
                     () -> UUID.randomUUID().toString());
             addCloseAction(LanderThread.start(service, lander)::close);
-            return Optional.of(new RepositoryServices(branches, Optional.empty()));
+            return Optional.of(new RepositoryServices(branches, Optional.empty(), id -> {}));
         }
         PullRequestRepository commits = new MirroredPullRequestRepository(service, mirror);
         addCloseAction(StaleChangeCanceller.start(service, commits, codeHost.isPresent())::close);
@@ -218,7 +227,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 pullRequests.map(LandingCheck.class::cast).orElse(new DisconnectedCheck(service)),
                 lineage);
         addCloseAction(LanderThread.start(service, lander)::close);
-        return Optional.of(new RepositoryServices(branches, pullRequests));
+        return Optional.of(new RepositoryServices(
+                branches, pullRequests, new CancellationCheck(landingQueue, fence, recorder)::checkCancellation));
     }
 
     /** Actions run in the reverse order of their addition. */

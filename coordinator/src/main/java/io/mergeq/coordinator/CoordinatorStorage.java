@@ -5,7 +5,6 @@ import io.mergeq.config.PrivateFiles;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.replication.raft.InitialSnapshot;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -16,7 +15,7 @@ public final class CoordinatorStorage {
 
     /** Renames the coordinator's Raft directory, if it has one, by appending {@code suffix}. Returns the new path. */
     public static Optional<Path> archiveStorage(CoordinatorConfig config, String suffix) throws IOException {
-        Path directory = NodeOptions.createLogOptions(config).directory();
+        Path directory = NodeOptions.getRaftDirectory(config);
         return Files.exists(directory)
                 ? Optional.of(Files.move(directory, Path.of(directory + suffix)))
                 : Optional.empty();
@@ -26,22 +25,9 @@ public final class CoordinatorStorage {
     public static void createStorage(CoordinatorConfig config, QueueStore store) throws IOException {
         PrivateFiles.createDirectories(config.dataDirectory());
         InitialSnapshot.createStorage(
-                NodeOptions.createLogOptions(config).directory(),
+                NodeOptions.getRaftDirectory(config),
                 NodeOptions.createTransportOptions(config, config.credentials()::isWorkerToken),
                 store.prepareSnapshot()::writeTo,
                 store.getView().getControls().epoch() + 1);
-    }
-
-    /** Returns the file that shows that a cluster has run on this data directory, even after the loss of its Raft directory. */
-    static Path getStartMarker(CoordinatorConfig config) {
-        return config.dataDirectory().resolve("started-" + config.clusterId());
-    }
-
-    static void recordStart(CoordinatorConfig config) {
-        try {
-            PrivateFiles.replaceFile(getStartMarker(config), "");
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

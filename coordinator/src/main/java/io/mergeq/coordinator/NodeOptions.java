@@ -8,7 +8,7 @@ import io.mergeq.planner.Policy;
 import io.mergeq.protocol.transport.RpcAddress;
 import io.mergeq.replication.RaftLogOptions;
 import io.mergeq.replication.TransportOptions;
-import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -31,7 +31,8 @@ final class NodeOptions {
                 policy,
                 timings.leaseDuration().toMillis(),
                 timings.leaseMargin().toMillis(),
-                timings.suspicionTimeout().toMillis());
+                timings.suspicionTimeout().toMillis(),
+                PendingLimits.create(config.limits()));
     }
 
     static TransportOptions createTransportOptions(CoordinatorConfig config, Predicate<String> isWorkerToken) {
@@ -56,15 +57,18 @@ final class NodeOptions {
                         .orElse(null));
     }
 
-    static RaftLogOptions createLogOptions(CoordinatorConfig config) {
-        RaftLogOptions defaults =
-                RaftLogOptions.createDefault(config.dataDirectory().resolve("raft"));
+    static Path getRaftDirectory(CoordinatorConfig config) {
+        return config.dataDirectory().resolve("raft");
+    }
+
+    static RaftLogOptions createLogOptions(CoordinatorConfig config, boolean hasStarted) {
+        RaftLogOptions defaults = RaftLogOptions.createDefault(getRaftDirectory(config));
         return new RaftLogOptions(
                 defaults.directory(),
                 config.timings().electionTimeout(),
                 config.timings().snapshotInterval(),
                 defaults.snapshotEntryCount(),
                 defaults.demotionTimeout(),
-                config.isRestored() || Files.exists(CoordinatorStorage.getStartMarker(config)));
+                config.isRestored() || hasStarted);
     }
 }

@@ -77,4 +77,9 @@ public interface QueueService {
 
     /** Registers the meters of this node that cannot be derived from the queue's state or events. */
     default void registerMeters(MeterRegistry registry) {}
+
+    /** Returns false while the local state may differ from a majority's. {@link #readState} fails meanwhile. */
+    default boolean isStateVerified() {
+        return true;
+    }
 }

@@ -2,6 +2,7 @@ package io.mergeq.core;
 
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.queue.ChangeList;
@@ -9,6 +10,7 @@ import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Submission;
 import java.util.List;
 
@@ -35,6 +37,22 @@ public final class HeapSizes {
         long byteCount = estimateBytes(outcome.spec());
         for (BuildRecord build : outcome.builds()) {
             byteCount += estimateBytes(build.spec()) + estimateBytes(build.contradictedTargets());
+        }
+        return byteCount;
+    }
+
+    /** Takes constant time for each build, because it does not read the names of targets. */
+    public static long estimateBuildBytes(PendingChange change) {
+        long byteCount = 0;
+        for (Build build : change.getBuilds()) {
+            BuildRecord record = build.getRecord();
+            byteCount += estimateBytes(record.spec())
+                    + (long) RECORD_BYTES * (1 + record.jobs().size())
+                    + (long) REFERENCE_BYTES * record.contradictedTargets().size()
+                    + 2L * STRING_BYTES * record.failedTargets().size()
+                    + (record.completion() == null
+                            ? 0
+                            : estimateBytes(record.completion().report().message()));
         }
         return byteCount;
     }

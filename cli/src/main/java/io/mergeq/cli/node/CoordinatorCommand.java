@@ -2,9 +2,9 @@ package io.mergeq.cli.node;
 
 import io.mergeq.cli.Converters;
 import io.mergeq.config.CoordinatorConfig;
-import io.mergeq.config.LauncherConfig;
 import io.mergeq.coordinator.CoordinatorNode;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,8 +20,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
         CoordinatorConfig stored = CoordinatorConfig.load(runner.getConfigFile(), Converters::parsePolicyName);
         CoordinatorConfig config = stored.withDataDirectory(runner.resolveDataDirectory(stored.dataDirectory()));
         return runner.runNode(config.dataDirectory(), () -> {
-            CoordinatorNode node =
-                    CoordinatorNode.start(config, LauncherConfig.findForCoordinator(runner.getConfigFile()));
+            CoordinatorNode node = CoordinatorNode.start(config, Optional.of(runner.getConfigFile()));
             return new NodeRunner.RunningNode(node.getTermination(), node::close);
         });
     }

@@ -11,7 +11,6 @@ import io.mergeq.coordinator.routing.LeaderRouter;
 import io.mergeq.coordinator.routing.LeaderService;
 import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.core.RulesVersion;
-import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.SessionId;
@@ -34,9 +33,6 @@ public final class Controller {
 
     private static final long FOLLOWER_SYNCHRONIZATION_MS = 10_000;
 
-    /** Lets the clock synchronize first. */
-    private static final long FIRST_DIGEST_DELAY_MS = 1_000;
-
     private final ControlSettings settings;
     private final EventLoop loop;
     private final ReplicatedLog<Proposal> log;
@@ -46,6 +42,7 @@ public final class Controller {
     private final EventWaiters eventWaiters;
     private final QueueService queueService;
     private final WorkerGateway workerGateway;
+    private final DivergenceDetector divergenceDetector;
     private final PeerService peerService = new LocalPeerService();
     private @Nullable ClockSynchronizer clockSynchronizer;
     private @Nullable LeaderTerm leaderTerm;
@@ -74,6 +71,8 @@ public final class Controller {
                 eventWaiters,
                 new PlanningDelayMonitor(loop, leader::readPlanningDelayMs));
         this.workerGateway = new WorkerGateway(loop, log, leader, commands, dispatcher, settings.leaseMs());
+        this.divergenceDetector =
+                new DivergenceDetector(loop, settings.nodeId(), replica, queueService, log::getMembership, peersById);
     }
 
     /** Starts reacting to the replica. Any thread may call it. */
@@ -83,8 +82,7 @@ public final class Controller {
                 replica.awaitReadySequence(),
                 sequence -> {
                     synchronizeFollowerClock();
-                    loop.scheduleTask(FIRST_DIGEST_DELAY_MS, this::requestDigest);
-                    loop.scheduleTask(FIRST_DIGEST_DELAY_MS + StateDigests.INTERVAL_MS, this::requestDigest);
+                    divergenceDetector.observeEndOfReplay();
                 },
                 error -> {});
     }
@@ -123,17 +121,6 @@ public final class Controller {
         }
     }
 
-    /** Only an entry has a digest, so a replica whose replay has diverged would serve an idle queue unchecked. */
-    private void requestDigest() {
-        if (StateDigests.isDigestDue(
-                replica.getStore().getView().getTimeMs(), replica.getClock().getNowMs())) {
-            loop.handleCompletion(
-                    queueService.executeCommand(new Command.AdvanceTime()),
-                    rejection -> {},
-                    error -> LOGGER.debug("Cannot commit an entry for a digest", error));
-        }
-    }
-
     private void startTerm(long term) {
         LOGGER.info("{} leads in term {}", settings.nodeId(), term);
         leaderTerm = new LeaderTerm(term, loop, log, replica, settings, this::getPeers);
@@ -143,7 +130,9 @@ public final class Controller {
     private final class LocalPeerService implements PeerService {
         @Override
         public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<EncodedCommand> commands) {
-            return leaderTerm == null ? refuseCall() : leaderTerm.executeCommands(commands);
+            return leaderTerm == null
+                    ? refuseCall()
+                    : leaderTerm.executeCommands(commands).thenCompose(replica.getVerification()::holdResult);
         }
 
         @Override
@@ -179,11 +168,9 @@ public final class Controller {
     }
 
     private final class ReplicaListener implements QueueReplica.Listener {
-        private final DivergenceDetector divergenceDetector = new DivergenceDetector(loop, Controller.this::getPeers);
-
         @Override
         public void observeDigest(long index, long digest) {
-            divergenceDetector.scheduleComparison(index, digest);
+            divergenceDetector.observeDigest(index, digest);
         }
 
         @Override
@@ -196,6 +183,7 @@ public final class Controller {
 
         @Override
         public void observeHistoryGrowth() {
+            divergenceDetector.startVerification();
             eventWaiters.releaseSatisfiedWaiters();
         }
 

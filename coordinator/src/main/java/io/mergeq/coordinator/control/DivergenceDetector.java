@@ -1,56 +1,154 @@
 package io.mergeq.coordinator.control;
 
+import com.google.common.collect.Sets;
+import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.routing.PeerService;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.command.Command;
 import io.mergeq.loop.EventLoop;
+import io.mergeq.replication.Membership;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Compares this replica's {@link StateDigests} with its peers', and stops the node if a majority agrees on another state. */
+/**
+ * Compares this replica's {@link StateDigests} with its peers'. It completes the {@link StateVerification} if a majority has the
+ * same state, and stops the node if a majority agrees on another.
+ */
 final class DivergenceDetector {
     private static final Logger LOGGER = LoggerFactory.getLogger(DivergenceDetector.class);
 
     /** Lets the peers apply the same entry, and skips all but the last digest of a replay. */
     private static final long COMPARISON_DELAY_MS = 2_000;
 
-    private final EventLoop loop;
-    private final Supplier<List<PeerService>> peers;
-    private EventLoop.Timer timer = () -> {};
+    private static final long MIN_RETRY_DELAY_MS = 20;
+    private static final long MAX_RETRY_DELAY_MS = 30_000;
+    private static final long REQUEST_INTERVAL_MS = 1_000;
+    private static final long FAILED_REQUEST_DELAY_MS = 100;
 
-    DivergenceDetector(EventLoop loop, Supplier<List<PeerService>> peers) {
+    private final EventLoop loop;
+    private final String nodeId;
+    private final QueueReplica replica;
+    private final StateVerification verification;
+    private final QueueService service;
+    private final Supplier<Membership> membership;
+    private final Function<String, PeerService> peersById;
+    private EventLoop.Timer comparisonTimer = () -> {};
+    private EventLoop.Timer requestTimer = () -> {};
+    private boolean requesting;
+
+    DivergenceDetector(
+            EventLoop loop,
+            String nodeId,
+            QueueReplica replica,
+            QueueService service,
+            Supplier<Membership> membership,
+            Function<String, PeerService> peersById) {
         this.loop = loop;
-        this.peers = peers;
+        this.nodeId = nodeId;
+        this.replica = replica;
+        this.verification = replica.getVerification();
+        this.service = service;
+        this.membership = membership;
+        this.peersById = peersById;
     }
 
-    void scheduleComparison(long index, long digest) {
-        timer.cancel();
-        timer = loop.scheduleTask(COMPARISON_DELAY_MS, () -> compareDigests(index, digest));
+    void observeEndOfReplay() {
+        if (verification.isVerified() && replica.getRulesVersion() < RulesVersion.V4) {
+            loop.scheduleTask(REQUEST_INTERVAL_MS, this::requestIntervalDigest);
+            loop.scheduleTask(REQUEST_INTERVAL_MS + StateDigests.INTERVAL_MS, this::requestIntervalDigest);
+        }
+        startVerification();
+    }
+
+    /** Requests digests until the state is verified. Their entries also reach the next interval, for a peer of an older release. */
+    void startVerification() {
+        if (!requesting) {
+            requestDigest();
+        }
+    }
+
+    void observeDigest(long index, long digest) {
+        comparisonTimer.cancel();
+        comparisonTimer = loop.scheduleTask(COMPARISON_DELAY_MS, () -> compareDigests(index, digest));
+        verifyDigest(index, digest, MIN_RETRY_DELAY_MS);
+    }
+
+    private void requestDigest() {
+        if (verification.awaitsDigest() && membership.get().hasQuorum(Set.of(nodeId))) {
+            verification.recordAgreement(Long.MAX_VALUE);
+        }
+        requesting = verification.awaitsDigest();
+        if (requesting) {
+            scheduleRequest(REQUEST_INTERVAL_MS);
+            loop.handleCompletion(
+                    service.executeCommands(StateDigests.REQUEST),
+                    rejections -> {},
+                    error -> scheduleRequest(FAILED_REQUEST_DELAY_MS));
+        }
+    }
+
+    private void scheduleRequest(long delayMs) {
+        requestTimer.cancel();
+        requestTimer = loop.scheduleTask(delayMs, this::requestDigest);
+    }
+
+    /** Only an entry has a digest, so an idle queue would have no comparison. */
+    private void requestIntervalDigest() {
+        if (StateDigests.isDigestDue(
+                replica.getStore().getView().getTimeMs(), replica.getClock().getNowMs())) {
+            loop.handleCompletion(
+                    service.executeCommand(new Command.AdvanceTime()),
+                    rejection -> {},
+                    error -> LOGGER.debug("Cannot commit an entry for a digest", error));
+        }
+    }
+
+    /** Repeats the comparison, because a peer may not have applied the entry yet. */
+    private void verifyDigest(long index, long digest, long retryDelayMs) {
+        if (verification.awaitsDigest(index) && retryDelayMs <= MAX_RETRY_DELAY_MS) {
+            compareDigests(index, digest);
+            loop.scheduleTask(retryDelayMs, () -> verifyDigest(index, digest, 2 * retryDelayMs));
+        }
     }
 
     private void compareDigests(long index, long localDigest) {
-        List<PeerService> currentPeers = peers.get();
-        int majorityCount = (currentPeers.size() + 1) / 2 + 1;
-        Map<Long, Integer> peerCountsByDigest = new HashMap<>();
-        Consumer<Long> recordMismatch = peerDigest -> {
-            String mismatch =
-                    "the state after log entry %d has digest %x here and %x".formatted(index, localDigest, peerDigest);
-            if (peerCountsByDigest.merge(peerDigest, 1, Integer::sum) >= majorityCount) {
-                throw new IllegalStateException(
-                        mismatch
-                                + " on a majority of the coordinators; move this coordinator's data directory aside and restart it, so that it copies their state");
-            }
-            LOGGER.error("Replicas have diverged: {} on a peer", mismatch);
-        };
-        for (PeerService peer : currentPeers) {
+        Membership members = membership.get();
+        Map<Long, Set<String>> memberIdsByDigest = new HashMap<>(Map.of(localDigest, Sets.newHashSet(nodeId)));
+        for (String peerId : Sets.difference(members.getMemberIds(), Set.of(nodeId))) {
             loop.handleCompletion(
-                    peer.readStateDigest(index, StateDigests.VERSION),
-                    peerDigest ->
-                            peerDigest.filter(digest -> digest != localDigest).ifPresent(recordMismatch),
+                    peersById.apply(peerId).readStateDigest(index, StateDigests.VERSION),
+                    peerDigest -> peerDigest.ifPresent(digest -> {
+                        Set<String> memberIds = memberIdsByDigest.computeIfAbsent(digest, unused -> new HashSet<>());
+                        memberIds.add(peerId);
+                        if (digest != localDigest) {
+                            reportMismatch(index, localDigest, digest, memberIds, members);
+                        } else if (members.hasQuorum(memberIds) || isMajority(memberIds, members)) {
+                            verification.recordAgreement(index);
+                        }
+                    }),
                     error -> LOGGER.debug("A peer gave no digest of log entry {}", index, error));
         }
+    }
+
+    private static void reportMismatch(
+            long index, long localDigest, long peerDigest, Set<String> peerIds, Membership members) {
+        String mismatch =
+                "the state after log entry %d has digest %x here and %x".formatted(index, localDigest, peerDigest);
+        if (isMajority(peerIds, members)) {
+            throw new IllegalStateException(
+                    mismatch
+                            + " on a majority of the coordinators; move this coordinator's data directory aside and restart it, so that it copies their state");
+        }
+        LOGGER.error("Replicas have diverged: {} on {}", mismatch, peerIds);
+    }
+
+    private static boolean isMajority(Set<String> memberIds, Membership members) {
+        return 2 * memberIds.size() > members.getMemberIds().size();
     }
 }

@@ -43,6 +43,7 @@ final class LeaderTerm {
     private final CommandBatcher commands;
     private final PlannerReplica planner;
     private final LeaseManager leases;
+    private final SubmissionAdmission admission;
     private final QueueTimer timer;
     private final RulesUpgrader rulesUpgrader;
     private Runnable planningStopper = () -> {};
@@ -66,6 +67,7 @@ final class LeaderTerm {
         this.commands = new CommandBatcher(loop, replica::getRulesVersion, this::proposeEntry);
         this.rulesUpgrader = new RulesUpgrader(loop, replica::getRulesVersion, peers, commands);
         this.planner = replica.getPlanner();
+        this.admission = new SubmissionAdmission(loop, replica.getStore(), settings.pendingLimits());
         this.timer = new QueueTimer(loop, replica, commands);
         this.leases = new LeaseManager(
                 loop,
@@ -90,10 +92,12 @@ final class LeaderTerm {
 
     void observeEvent(QueueEvent event) {
         leases.observeEvent(event);
+        admission.observeEvent(event);
     }
 
     CompletableFuture<List<Optional<Rejection>>> executeCommands(List<EncodedCommand> batch) {
-        return commands.executeCommands(batch.stream().map(this::addLeaderState).toList());
+        return admission.executeCommands(
+                batch.stream().map(this::addLeaderState).toList(), commands::executeCommands);
     }
 
     CompletableFuture<RenewalResult> renewLeases(List<SessionId> sessions) {

@@ -13,36 +13,54 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets a coordinator start from a log in which release 0.4 or earlier stored a batch whose inherited targets exhaust the heap. No
- * coordinator could apply such an entry before its request timed out, so none of its changes was acknowledged.
+ * Handles a batch whose inherited targets can exhaust the heap, which release 0.4 or earlier may have stored. The log does not show
+ * whether a coordinator with a larger heap applied and acknowledged it, so only the operator can have it rejected.
+ *
+ * @param rejectsChildren the operator's decision, which must be the same on every coordinator
  */
-final class OversizedStacks {
+record OversizedStacks(boolean rejectsChildren, long maxHeapBytes) {
     private static final Logger LOGGER = LoggerFactory.getLogger(OversizedStacks.class);
+    private static final String PROPERTY = "mergeq.rejectOversizedStacks";
 
     /** Every replica must reject the same entries, so this limit must not change. */
     private static final long MAX_INHERITED_TARGETS = 20_000_000;
 
-    private OversizedStacks() {}
+    /** A lower bound for the three copies of the queue. */
+    private static final int INHERITED_TARGET_BYTES = 32;
 
-    /** Returns {@code entry}, or if its stacks are too large, a copy in which the state machine rejects every stack child. */
-    static CommandBatch rejectOversizedStacks(CommandBatch entry, int rulesVersion) {
-        if (rulesVersion >= RulesVersion.V4 || !inheritsTooManyTargets(entry.commands())) {
+    static OversizedStacks fromRuntime() {
+        return new OversizedStacks(
+                Boolean.getBoolean(PROPERTY), Runtime.getRuntime().maxMemory());
+    }
+
+    /** Returns {@code entry}, or a copy in which the state machine rejects every stack child. Throws if it cannot fit. */
+    CommandBatch checkEntry(CommandBatch entry, int rulesVersion) {
+        if (rulesVersion >= RulesVersion.V4 || !inheritsMoreThan(entry.commands(), MAX_INHERITED_TARGETS)) {
             return entry;
         }
-        LOGGER.warn(
-                "Rejecting the stack children of a logged batch, because they inherit more than {} targets",
-                MAX_INHERITED_TARGETS);
+        String problem = "the changes of a logged batch inherit more than " + MAX_INHERITED_TARGETS + " targets";
+        if (!rejectsChildren) {
+            String advice = problem + ". If they do not fit into the heap, add to MERGEQ_JAVA_OPTS on every coordinator"
+                    + " either a larger -Xmx, or -D" + PROPERTY
+                    + "=true, which discards the stack children of that batch";
+            if (inheritsMoreThan(entry.commands(), maxHeapBytes / INHERITED_TARGET_BYTES)) {
+                throw new IllegalStateException(advice);
+            }
+            LOGGER.warn("{}", advice);
+            return entry;
+        }
+        LOGGER.warn("Rejecting stack children, because {}", problem);
         return new CommandBatch(
                 entry.timeMs(),
                 entry.commands().stream().map(OversizedStacks::replaceParent).toList(),
                 entry.suspicionBlocksRenewal());
     }
 
-    private static boolean inheritsTooManyTargets(List<Command> commands) {
+    private static boolean inheritsMoreThan(List<Command> commands, long maxCount) {
         Map<ChangeId, List<String>> targetsById = new HashMap<>();
         long inheritedCount = 0;
         for (Command command : commands) {
-            if (command instanceof Command.SubmitChange submit && inheritedCount <= MAX_INHERITED_TARGETS) {
+            if (command instanceof Command.SubmitChange submit && inheritedCount <= maxCount) {
                 ChangeSpec spec = submit.submission().spec();
                 List<String> parentTargets = targetsById.getOrDefault(spec.parent(), List.of());
                 List<String> targets = parentTargets.isEmpty()
@@ -52,7 +70,7 @@ final class OversizedStacks {
                 targetsById.putIfAbsent(spec.id(), targets);
             }
         }
-        return inheritedCount > MAX_INHERITED_TARGETS;
+        return inheritedCount > maxCount;
     }
 
     /** No change has the id {@link ChangeId#MAINLINE}, so the command keeps its index and is rejected for its parent. */

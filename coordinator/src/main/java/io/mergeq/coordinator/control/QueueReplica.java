@@ -46,7 +46,9 @@ public final class QueueReplica {
 
     private final SuspicionTimers suspicionTimers;
     private final CompletableFuture<Long> readySequence = new CompletableFuture<>();
+    private final OversizedStacks oversizedStacks = OversizedStacks.fromRuntime();
     private final StateDigests digests = new StateDigests();
+    private final StateVerification verification = new StateVerification();
     private final CommandMetrics commandMetrics = new CommandMetrics();
     private Listener listener = new Listener() {};
     private @Nullable Long leaderTerm;
@@ -69,17 +71,24 @@ public final class QueueReplica {
         followers.add(readReplica.follower());
     }
 
+    /** Holds every answer until the replayed state is verified. Call it before the log starts. */
+    public void startReplay() {
+        verification.startReplay();
+    }
+
     public void applyEntries(List<CommittedEntry<Proposal>> entries) {
         for (CommittedEntry<Proposal> committed : entries) {
-            CommandBatch entry = OversizedStacks.rejectOversizedStacks(
+            CommandBatch entry = oversizedStacks.checkEntry(
                     CommandBatchCodec.decodeEntry(committed.data().toByteArray()),
                     store.getView().getRulesVersion());
+            verification.startEntry(committed.index());
             clock.observeTime(entry.timeMs());
             suspicionTimers.observeEntry(committed.index(), committed.term(), entry.suspicionBlocksRenewal());
             long previousTimeMs = store.getView().getTimeMs();
             List<Transition> transitions =
                     store.applyEntry(entry, commandMetrics.timeCommands(entry.commands(), this::observeTransition));
-            if (StateDigests.isDigestDue(previousTimeMs, store.getView().getTimeMs())) {
+            if (StateDigests.isDigestDue(previousTimeMs, store.getView().getTimeMs())
+                    || StateDigests.containsRequest(entry.commands())) {
                 scheduleDigest(committed.index());
             }
             followers.forEach(
@@ -105,6 +114,7 @@ public final class QueueReplica {
 
     /** Records that every entry from before this process started is applied. Only the first call has an effect. */
     public void finishReplay() {
+        verification.finishReplay(getRulesVersion());
         readySequence.complete(store.getHistory().getLastEventSequence());
     }
 
@@ -134,6 +144,10 @@ public final class QueueReplica {
 
     StateDigests getDigests() {
         return digests;
+    }
+
+    StateVerification getVerification() {
+        return verification;
     }
 
     CommandMetrics getCommandMetrics() {
@@ -170,6 +184,7 @@ public final class QueueReplica {
     }
 
     private void observeTransition(Transition transition) {
+        transition.events().forEach(event -> verification.observeEvent(event, store.getView()));
         transition.events().forEach(suspicionTimers::observeEvent);
         transition.events().forEach(listener::observeEvent);
     }

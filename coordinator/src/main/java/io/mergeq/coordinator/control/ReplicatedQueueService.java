@@ -120,12 +120,27 @@ final class ReplicatedQueueService implements QueueService {
 
     @Override
     public ReplicationStatus getNodeStatus() {
-        return log.getStatus();
+        ReplicationStatus status = log.getStatus();
+        return isStateVerified() ? status : status.withoutReadiness();
+    }
+
+    @Override
+    public boolean isStateVerified() {
+        return replica.getVerification().isVerified();
     }
 
     private <T> CompletableFuture<T> admitRead(Consumer<CompletableFuture<T>> read) {
         return admitRequest(result -> loop.handleCompletion(
-                log.awaitReadBarrier(), unused -> read.accept(result), error -> failRequest(result, error)));
+                log.awaitReadBarrier(), unused -> runVerifiedRead(read, result), error -> failRequest(result, error)));
+    }
+
+    private <T> void runVerifiedRead(Consumer<CompletableFuture<T>> read, CompletableFuture<T> result) {
+        if (isStateVerified()) {
+            read.accept(result);
+        } else {
+            result.completeExceptionally(new ServiceUnavailableException(
+                    UNAVAILABLE, "this coordinator has not yet compared its state with a majority"));
+        }
     }
 
     private <T> CompletableFuture<T> admitRequest(Consumer<CompletableFuture<T>> request) {

@@ -4,6 +4,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.FinalState;
@@ -18,14 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Digests of the replicated state at log indexes that every replica selects alike: the first entry of each interval of queue
- * time. A digest covers what decides verdicts and slots, but not how that is stored. Any thread may read.
+ * time, and each entry with a {@link #REQUEST}. A digest covers what decides verdicts and slots, but not how that is stored. Any thread may read.
  */
 final class StateDigests {
     /** Replicas compare only digests of the same version. Increase it with every change to this class's results. */
     static final int VERSION = 1;
 
     static final long INTERVAL_MS = 30_000;
-    private static final int RETAINED_COUNT = 16;
+    /** Commands that every release applies without an effect. Releases up to 0.4 compute no digest for them. */
+    static final List<Command> REQUEST = List.of(new Command.AdvanceTime(), new Command.AdvanceTime());
+
+    private static final int RETAINED_COUNT = 64;
 
     private final NavigableMap<Long, Long> digestsByIndex = new ConcurrentSkipListMap<>();
 
@@ -34,6 +38,10 @@ final class StateDigests {
     /** Returns whether the entry that advanced the queue's time from {@code previousTimeMs} to {@code timeMs} has a digest. */
     static boolean isDigestDue(long previousTimeMs, long timeMs) {
         return timeMs / INTERVAL_MS != previousTimeMs / INTERVAL_MS;
+    }
+
+    static boolean containsRequest(List<Command> commands) {
+        return Collections.indexOfSubList(commands, REQUEST) >= 0;
     }
 
     /** Lists the immutable values that a digest covers. Hashing them takes most of the time, and needs no access to the store. */

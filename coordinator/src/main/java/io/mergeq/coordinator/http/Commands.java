@@ -25,6 +25,7 @@ final class Commands {
             case CHANGE_FINAL -> ErrorCode.CHANGE_FINAL;
             case CHANGE_LANDING -> ErrorCode.CHANGE_LANDING;
             case PERMISSION_DENIED -> ErrorCode.PERMISSION_DENIED;
+            case QUEUE_FULL -> ErrorCode.QUEUE_FULL;
             case STALE_CONTROL -> ErrorCode.STALE_CONTROL;
             default -> ErrorCode.INVALID_REQUEST;
         };

@@ -111,6 +111,9 @@ final class EventStreamRoutes implements AutoCloseable {
                 remaining = Duration.ofNanos(deadlineNanos - System.nanoTime())) {
             events.watcher().awaitEventAfter(sequence, remaining).get();
             EncodedPage page = readPage(sequence);
+            if (!events.service().isStateVerified()) {
+                throw new IOException("the local events may differ from a majority's");
+            }
             // Without memory the stream ends, and its client resumes.
             try (ResponseMemory.Reservation unused = reads.getResponseMemory().reserveBytes(page.bytes().length)) {
                 output.write(page.bytes());

@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -31,8 +31,16 @@ final class ReadExecutor implements AutoCloseable {
     /** The client of a read that has waited longer has probably given up. */
     private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(5);
 
-    private final ExecutorService readThreads =
-            Executors.newFixedThreadPool(THREAD_COUNT, task -> new Thread(task, "http-read"));
+    private final ExecutorService readThreads = new ThreadPoolExecutor(
+            THREAD_COUNT,
+            THREAD_COUNT,
+            0,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            task -> new Thread(task, "http-read"),
+            (task, executor) -> {
+                throw new ApiException(ErrorCode.UNAVAILABLE, "the coordinator is stopping");
+            });
     private final ExecutorService largeResponseThreads = new ThreadPoolExecutor(
             0,
             MAX_LARGE_RESPONSE_COUNT,

@@ -20,6 +20,7 @@ import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.Submission;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,9 @@ import java.util.Optional;
 
 /** Accepts changes. */
 record SubmissionRoutes(QueueService service, PendingChangeLimit pendingLimit, boolean hasRepository) {
+
+    /** Above the default size of a request. */
+    private static final int MAX_PART_CHARS = 5 << 20;
 
     void registerRoutes(ApiRouter router) {
         router.addPost("/v1/changes", this::submitChange);
@@ -55,9 +59,7 @@ record SubmissionRoutes(QueueService service, PendingChangeLimit pendingLimit, b
             }
         }
         pendingLimit.admitSubmissions(submissions);
-        List<Command> commands =
-                submissions.stream().<Command>map(Command.SubmitChange::new).toList();
-        List<Optional<Rejection>> rejections = service.executeCommands(commands).join();
+        List<Optional<Rejection>> rejections = commitBatch(submissions);
         return new BatchSubmitResponse(Streams.zip(
                         submissions.stream().map(submission -> submission.spec().id()),
                         rejections.stream(),
@@ -68,6 +70,45 @@ record SubmissionRoutes(QueueService service, PendingChangeLimit pendingLimit, b
                                         .map(ApiException::getError)
                                         .orElse(null)))
                 .toList());
+    }
+
+    /** The leader refuses the new changes of a part together. Later parts may need them as parents, so they share that refusal. */
+    private List<Optional<Rejection>> commitBatch(List<Submission> submissions) {
+        List<Optional<Rejection>> rejections = new ArrayList<>();
+        for (List<Command> part : splitBatch(submissions)) {
+            List<Optional<Rejection>> results = service.executeCommands(part).join();
+            Optional<Rejection> refusal = results.stream()
+                    .flatMap(Optional::stream)
+                    .filter(rejection -> rejection.reason() == Rejection.Reason.QUEUE_FULL)
+                    .findFirst();
+            if (refusal.isPresent() && rejections.isEmpty()) {
+                throw Commands.convertRejection(refusal.get());
+            }
+            rejections.addAll(results);
+            if (refusal.isPresent()) {
+                rejections.addAll(Collections.nCopies(submissions.size() - rejections.size(), refusal));
+                break;
+            }
+        }
+        return rejections;
+    }
+
+    /** Raft checksums and copies an entry under its locks, so a large one delays the heartbeats. */
+    static List<List<Command>> splitBatch(List<Submission> submissions) {
+        List<List<Command>> parts = new ArrayList<>();
+        long charCount = MAX_PART_CHARS;
+        for (Submission submission : submissions) {
+            if (charCount >= MAX_PART_CHARS) {
+                parts.add(new ArrayList<>());
+                charCount = 0;
+            }
+            parts.get(parts.size() - 1).add(new Command.SubmitChange(submission));
+            charCount += submission.payload().data().length()
+                    + submission.spec().targets().stream()
+                            .mapToLong(String::length)
+                            .sum();
+        }
+        return parts;
     }
 
     private void requireSimulatedCluster() {

@@ -79,6 +79,12 @@ public final class FenceGuard implements LandingGuard {
         return new FenceOwner(lineage, state.epoch()).createIntentId(uniqueId);
     }
 
+    /** Returns whether the remote's fence belongs to {@code epoch} of this cluster. Any thread may call it. */
+    boolean isClaimed(long epoch) throws GitException {
+        String fence = RemoteRefs.readRefs(mirror, options.fenceRef()).fence();
+        return FenceOwner.readOwner(mirror, fence).equals(Optional.of(new FenceOwner(lineage, epoch)));
+    }
+
     private Optional<FenceOwner> checkOwner(QueueState state, String fence) throws GitException {
         Optional<FenceOwner> owner = FenceOwner.readOwner(mirror, fence);
         if (isOwnLineage(owner) && owner.orElseThrow().epoch() > state.epoch()) {

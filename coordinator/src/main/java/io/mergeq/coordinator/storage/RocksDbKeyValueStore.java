@@ -110,12 +110,11 @@ final class RocksDbKeyValueStore implements KeyValueStore {
 
     @Override
     public synchronized List<Path> saveCheckpoint(Path directory) throws IOException {
-        // RocksDB requires a checkpoint directory that does not exist yet.
-        StorageFiles.deleteDirectory(stagingDirectory);
-        try (Checkpoint checkpoint = Checkpoint.create(database)) {
-            checkpoint.createCheckpoint(stagingDirectory.toString());
-        } catch (RocksDBException exception) {
-            throw createFailure("checkpoint", exception);
+        try {
+            stageCheckpoint();
+        } catch (StorageException firstFailure) {
+            // RocksDB 8.8.1 can name a manifest that a concurrent flush or compaction has not written yet.
+            stageCheckpoint();
         }
         List<Path> files = new ArrayList<>();
         for (Path file : StorageFiles.listFiles(stagingDirectory)) {
@@ -126,6 +125,16 @@ final class RocksDbKeyValueStore implements KeyValueStore {
             FileSync.syncPath(file);
         }
         return files;
+    }
+
+    private void stageCheckpoint() throws IOException {
+        // RocksDB requires a checkpoint directory that does not exist yet.
+        StorageFiles.deleteDirectory(stagingDirectory);
+        try (Checkpoint checkpoint = Checkpoint.create(database)) {
+            checkpoint.createCheckpoint(stagingDirectory.toString());
+        } catch (RocksDBException exception) {
+            throw createFailure("checkpoint", exception);
+        }
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.config.Limits;
+import io.mergeq.coordinator.PendingLimits;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.HeapSizes;
 import io.mergeq.core.queue.ChangeId;
@@ -14,7 +15,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Refuses new changes while the queue is full, in number, in estimated heap or by its {@link OverloadLimit}.
- * Concurrent submissions can exceed the limits by their own number and size.
+ * This saves the work for a request that the leader would refuse; only the leader knows all concurrent submissions.
  *
  * <p>Counting takes a linearizable read. To keep that round trip off most submissions, each read grants this
  * coordinator a small share of the free capacity for a short time.
@@ -45,9 +46,8 @@ public final class PendingChangeLimit {
     }
 
     public static PendingChangeLimit create(QueueService service, Limits limits) {
-        // The other half is for builds, requests in flight, the history buffer and the collector.
-        long maxPendingBytes = Runtime.getRuntime().maxMemory() / 2;
-        return new PendingChangeLimit(service, limits, maxPendingBytes, System::nanoTime);
+        return new PendingChangeLimit(
+                service, limits, PendingLimits.create(limits).maxBytes(), System::nanoTime);
     }
 
     /** Throws {@link ErrorCode#QUEUE_FULL} unless the queue has capacity for those of {@code submissions} that are new. */
@@ -102,11 +102,10 @@ public final class PendingChangeLimit {
                         "the cluster is overloaded, so the queue is limited to " + capacity.maxCount()
                                 + " pending changes for now; planning is " + planningDelayMs + " ms behind");
             }
-            String limit = capacity.freeBytes() > 0
-                    ? maxPendingCount + " pending changes"
-                    : maxPendingBytes
-                            + " bytes of pending changes, which follows from the coordinator's heap limit (-Xmx)";
-            throw new ApiException(ErrorCode.QUEUE_FULL, "the queue is at its limit of " + limit);
+            PendingLimits limits = new PendingLimits(maxPendingCount, maxPendingBytes);
+            throw new ApiException(
+                    ErrorCode.QUEUE_FULL,
+                    capacity.freeBytes() > 0 ? limits.describeCountLimit() : limits.describeByteLimit());
         }
     }
 

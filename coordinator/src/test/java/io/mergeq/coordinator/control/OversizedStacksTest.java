@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.RulesVersion;
@@ -21,19 +22,30 @@ class OversizedStacksTest {
     void keepsABatchThatAnEarlierReleaseMayHaveAcknowledged() {
         CommandBatch entry = createBatch(110);
 
-        assertThat(OversizedStacks.rejectOversizedStacks(entry, RulesVersion.V3))
+        assertThat(new OversizedStacks(true, 0).checkEntry(entry, RulesVersion.V3))
                 .isSameAs(entry);
     }
 
     @Test
-    void rejectsTheChildrenOfABatchThatNoReplicaCanApply() {
+    void rejectsTheChildrenOfAnOversizedBatchOnRequest() {
         QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory(), RulesVersion.V3);
 
-        OversizedStacks.rejectOversizedStacks(createBatch(1_000), RulesVersion.V3)
+        new OversizedStacks(true, 0)
+                .checkEntry(createBatch(1_000), RulesVersion.V3)
                 .commands()
                 .forEach(command -> machine.applyCommand(0, command));
 
         assertThat(machine.getView().getPendingChanges()).hasSize(1);
+    }
+
+    @Test
+    void appliesAnOversizedBatchOrStopsByDefault() {
+        CommandBatch entry = createBatch(450);
+
+        assertThat(new OversizedStacks(false, 16L << 30).checkEntry(entry, RulesVersion.V3))
+                .isSameAs(entry);
+        assertThatThrownBy(() -> new OversizedStacks(false, 1 << 20).checkEntry(entry, RulesVersion.V3))
+                .hasMessageContaining("-Dmergeq.rejectOversizedStacks=true");
     }
 
     private static CommandBatch createBatch(int changeCount) {

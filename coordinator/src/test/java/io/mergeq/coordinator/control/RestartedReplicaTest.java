@@ -49,18 +49,64 @@ class RestartedReplicaTest {
     }
 
     @Test
+    void restartedReplicaServesOnceAMajorityHasItsState() {
+        VirtualCluster.NODE_IDS.forEach(this::startNode);
+        consensus.electLeader("a");
+        loop.advanceTime(20_000);
+        consensus.isolateNode("c");
+        QueueReplica replica = startNode("b");
+        replica.startReplay();
+        loop.advanceTime(100);
+        assertThat(readBudget("b")).isCompletedExceptionally();
+
+        replica.finishReplay();
+        loop.advanceTime(100);
+
+        assertThat(readBudget("b")).isCompletedWithValue(1);
+    }
+
+    @Test
+    void divergedReplicaServesNothingBesideADeadPeer() {
+        VirtualCluster.NODE_IDS.forEach(this::startNode);
+        consensus.electLeader("a");
+        loop.advanceTime(20_000);
+        consensus.isolateNode("c");
+        QueueReplica replica = startNode("b");
+        replica.startReplay();
+        loop.advanceTime(100);
+        replica.getStore()
+                .applyEntry(new CommandBatch(0, List.of(new Control.SetBudget(2, "nobody"))), transition -> {});
+
+        replica.finishReplay();
+        loop.advanceTime(5_000);
+
+        assertThat(readBudget("b")).isCompletedExceptionally();
+        assertThat(readBudget("a")).isCompletedWithValue(1);
+    }
+
+    @Test
     void restartedReplicaThatHasDivergedStopsOnAnIdleQueue() {
         VirtualCluster.NODE_IDS.forEach(this::startNode);
         consensus.electLeader("a");
         loop.advanceTime(20_000);
 
         QueueReplica replica = startNode("b");
+        replica.startReplay();
+        loop.advanceTime(100);
         replica.getStore()
                 .applyEntry(new CommandBatch(0, List.of(new Control.SetBudget(2, "nobody"))), transition -> {});
         replica.finishReplay();
 
-        assertThatThrownBy(() -> loop.advanceTime(StateDigests.INTERVAL_MS + 5_000))
-                .hasMessageContaining("on a majority of the coordinators");
+        assertThatThrownBy(() -> loop.advanceTime(100)).hasMessageContaining("on a majority of the coordinators");
+    }
+
+    private CompletableFuture<Integer> readBudget(String nodeId) {
+        var budget = controllers
+                .get(nodeId)
+                .getQueueService()
+                .readState(queue -> queue.getLedger().getBudget());
+        loop.advanceTime(100);
+        return budget;
     }
 
     private QueueReplica startNode(String nodeId) {

@@ -12,12 +12,17 @@ import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.Limits;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -184,5 +189,15 @@ class SubmissionRoutesTest {
                     .containsExactlyInAnyOrder(200, 200, 429);
             assertThat(fixture.sendPost("/v1/changes", body).statusCode()).isEqualTo(200);
         }
+    }
+
+    @Test
+    void splitsABatchThatExceedsTheDefaultRequestSize() {
+        ChangeSpec spec = new ChangeSpec(new ChangeId("large"), "author", "", List.of("target"), 1, null);
+        Submission submission = new Submission(spec, new Payload("test", "x".repeat(1 << 20), List.of()), "author", "");
+
+        assertThat(SubmissionRoutes.splitBatch(Collections.nCopies(12, submission)))
+                .map(List::size)
+                .containsExactly(5, 5, 2);
     }
 }

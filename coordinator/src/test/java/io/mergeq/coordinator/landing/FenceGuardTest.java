@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.command.Command;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.FenceOwner;
+import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.landing.RemoteRefs;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -75,6 +77,25 @@ class FenceGuardTest {
         claimFence(new FenceOwner("other", 7));
 
         landChange("first");
+    }
+
+    @Test
+    void inheritedChangeIsCancelledOnlyAfterTheClaim() throws IOException {
+        landChange("first");
+        queue.submitChange("second", "x/second", "second");
+        Mirror mirror = queue.openMirror();
+        FenceGuard fence = new FenceGuard(queue, mirror, queue.options, "own");
+        MainlineInspector inspector =
+                new MainlineInspector(mirror, queue.createAnalyzer(mirror), queue.history::findChange);
+        CancellationCheck check = new CancellationCheck(
+                queue, fence, new MainlineRecorder(queue, mirror, inspector, queue.options, fence));
+        check.checkCancellation(new ChangeId("second"));
+        queue.applyCommand(new Command.StartEpoch(1_000_000, 1_000));
+
+        assertThatThrownBy(() -> check.checkCancellation(new ChangeId("second")))
+                .hasMessageContaining("has not taken the fence");
+        queue.runLander();
+        check.checkCancellation(new ChangeId("second"));
     }
 
     private void landChange(String id) throws IOException {

@@ -20,6 +20,8 @@ public record Rejection(Reason reason, String message) {
         INSUFFICIENT_EVIDENCE,
         STALE_ANALYSIS,
         CHANGE_LANDING,
-        STALE_MAINLINE
+        STALE_MAINLINE,
+        /** Only the leader gives this reason, before the command is in the log, and from rules version 4 on. */
+        QUEUE_FULL
     }
 }

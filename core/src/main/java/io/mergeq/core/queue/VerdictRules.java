@@ -131,7 +131,7 @@ public final class VerdictRules {
     }
 
     /** Returns whether the outcome of a former dependency can have made a verdict of {@code change} due. */
-    static boolean canHaveDueVerdict(PendingChange change) {
+    public static boolean canHaveDueVerdict(PendingChange change) {
         return change.conclusiveBuilds.size() >= (change.hasDependencies() ? MAX_MATCHING_FAILURES : 1);
     }
 

@@ -1,0 +1,62 @@
+package io.mergeq.coordinator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.config.Labels;
+import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.Transition;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.InMemoryChangeHistory;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StateVerificationTest {
+    private static final SessionId SESSION = new SessionId("session");
+
+    private final StateVerification verification = new StateVerification();
+    private QueueStateMachine machine;
+    private long index;
+
+    @ParameterizedTest
+    @CsvSource({"2, 8, false", "2, 7, true", "3, 8, true"})
+    void onlyALandingThatCanDifferInAnEarlierReleaseNeedsADigest(
+            int rulesVersion, int buildCount, boolean expectedVerified) {
+        machine = new QueueStateMachine(new InMemoryChangeHistory(), rulesVersion);
+        verification.startReplay();
+        applyCommand(new Command.InitializeQueue(100));
+        applyCommand(new Command.OpenSession(SESSION, "worker", 100, 0, Labels.DEFAULT));
+        List.of("first", "second", "head").forEach(id -> applyCommand(VirtualCluster.createSubmission(id, "x", 1)));
+        for (int count = 0; count < buildCount; count++) {
+            runBuild("head", BuildResult.FAILED);
+        }
+
+        runBuild("first", BuildResult.PASSED);
+        verification.finishReplay(rulesVersion);
+
+        assertThat(verification.isVerified()).isEqualTo(expectedVerified);
+        verification.recordAgreement(index - 1);
+        assertThat(verification.isVerified()).as("after an earlier digest").isEqualTo(expectedVerified);
+        verification.recordAgreement(index);
+        assertThat(verification.isVerified()).isTrue();
+    }
+
+    private void runBuild(String head, BuildResult result) {
+        applyCommand(new Command.FundBuild(new ChangeId(head), BuildKind.SPECULATIVE, List.of()));
+        applyCommand(new Command.FinishBuild(
+                new BuildId(machine.getView().getLastBuildId()), SESSION, BuildReport.of(result)));
+    }
+
+    private void applyCommand(Command command) {
+        verification.startEntry(++index);
+        Transition transition = machine.applyCommand(0, command);
+        assertThat(transition.rejection()).isNull();
+        transition.events().forEach(event -> verification.observeEvent(event, machine.getView()));
+    }
+}

@@ -1,0 +1,85 @@
+package io.mergeq.coordinator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.coordinator.PendingLimits;
+import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.protocol.storage.EncodedCommand;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SubmissionAdmissionTest {
+    private final VirtualCluster cluster = new VirtualCluster(1);
+    private final QueueStore store = cluster.stores.get("a");
+
+    @Test
+    void countsSubmissionsThatAreNotAppliedYet() {
+        SubmissionAdmission admission = createAdmission(3, Long.MAX_VALUE);
+
+        var first = executeCommands(admission, createSubmission("a"), createSubmission("b"));
+        var second = executeCommands(admission, createSubmission("a"), createSubmission("c"), createSubmission("d"));
+        var third = executeCommands(admission, createSubmission("e"));
+        cluster.loop.advanceTime(100);
+
+        assertThat(first).isCompletedWithValue(List.of(false, false));
+        assertThat(second).isCompletedWithValue(List.of(false, true, true));
+        assertThat(third).isCompletedWithValue(List.of(false));
+        assertThat(cluster.getPendingCount()).isEqualTo(3);
+    }
+
+    @Test
+    void fullQueueAcknowledgesARepeatedFinalChange() {
+        SubmissionAdmission admission = createAdmission(1, Long.MAX_VALUE);
+        cluster.submitChange("cancelled", "x", 1_000);
+        cluster.submitChange("pending", "x", 1_000);
+        var unused = executeCommands(admission, new Command.CancelChange(new ChangeId("cancelled"), "author", true));
+        cluster.loop.advanceTime(100);
+
+        var result = executeCommands(admission, createSubmission("cancelled"));
+        cluster.loop.advanceTime(100);
+
+        assertThat(result).isCompletedWithValue(List.of(false));
+    }
+
+    @Test
+    void countsTheBytesOfBuilds() {
+        for (int index = 0; index < VirtualCluster.BUDGET; index++) {
+            cluster.submitChange("c" + index, "x", 1_000);
+        }
+        SubmissionAdmission admission = createAdmission(100, store.getView().estimatePendingBytes() + 4_000);
+        var beforeBuilds = executeCommands(admission, createSubmission("first"));
+        cluster.addWorker("worker", VirtualCluster.BUDGET);
+        cluster.loop.advanceTime(10_000);
+
+        var afterBuilds = executeCommands(admission, createSubmission("second"));
+        cluster.loop.advanceTime(100);
+
+        assertThat(beforeBuilds).isCompletedWithValue(List.of(false));
+        assertThat(afterBuilds).isCompletedWithValue(List.of(true));
+    }
+
+    private SubmissionAdmission createAdmission(int maxCount, long maxBytes) {
+        cluster.loop.advanceTime(1_000);
+        return new SubmissionAdmission(cluster.loop, store, new PendingLimits(maxCount, maxBytes));
+    }
+
+    /** Returns for each command whether the queue was full. */
+    private CompletableFuture<List<Boolean>> executeCommands(SubmissionAdmission admission, Command... commands) {
+        return admission
+                .executeCommands(
+                        EncodedCommand.encodeCommands(List.of(commands)),
+                        cluster.controllers.get("a").getPeerService()::executeCommands)
+                .thenApply(results -> results.stream()
+                        .map(result -> result.map(Rejection::reason).equals(Optional.of(Rejection.Reason.QUEUE_FULL)))
+                        .toList());
+    }
+
+    private static Command createSubmission(String id) {
+        return VirtualCluster.createSubmission(id, "x", 1_000);
+    }
+}
