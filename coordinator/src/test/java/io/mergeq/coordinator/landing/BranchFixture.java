@@ -11,6 +11,7 @@ import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.SubmissionLog;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.PullRequestOrigin;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.submission.BranchRequest;
 import io.mergeq.git.submission.BranchSubmitter;
@@ -47,8 +48,19 @@ final class BranchFixture implements SubmissionQueue {
     }
 
     void submitBranch(String branch, ChangeId id) throws IOException {
-        assertThat(submitter.submitBranch(new BranchRequest(id, branch, "ada", false)))
-                .isEqualTo(new SubmissionResult.Accepted(id));
+        submitRequest(new BranchRequest(id, branch, "ada", false));
+    }
+
+    /** Like {@link #submitBranch(String)}, as the head of a pull request. */
+    void submitPullRequest(String branch) throws IOException {
+        submitRequest(new BranchRequest(new ChangeId(branch), branch, "ada", false)
+                .withPullRequest(
+                        new PullRequestOrigin(1, "url", branch, "ada", branch, "1", null, 0, List.of()),
+                        queue.remote.resolveRevision(branch)));
+    }
+
+    private void submitRequest(BranchRequest request) throws IOException {
+        assertThat(submitter.submitBranch(request)).isEqualTo(new SubmissionResult.Accepted(request.id()));
     }
 
     String submitNewBranch(String branch, String startPoint, Map<String, String> files) throws IOException {

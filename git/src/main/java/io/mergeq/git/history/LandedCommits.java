@@ -1,5 +1,7 @@
 package io.mergeq.git.history;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.mergeq.core.queue.ChangeId;
@@ -38,6 +40,7 @@ public final class LandedCommits {
     private final RevertFinder reverts;
     private final ReapplicationFinder reapplications;
     private final Map<String, List<String>> commitsByLanding = new HashMap<>();
+    private final ListMultimap<String, String> commitsByHostMerge = ArrayListMultimap.create();
 
     /** The landings without a record, each with a commit of a branch that has the same author and time. */
     private final Map<Commit, Commit> unknownLandings = new LinkedHashMap<>();
@@ -90,6 +93,11 @@ public final class LandedCommits {
 
     public CommitGraph getGraph() {
         return graph;
+    }
+
+    /** Makes {@code commit} a landing of {@code commits}, unless it has a change id. A code host's squash has none. */
+    public void addLanding(String commit, List<String> commits) {
+        commitsByHostMerge.putAll(commit, commits);
     }
 
     /** Classifies the commits that {@code head} reaches, and that neither {@code tip} nor {@code excludedTips} do. */
@@ -236,7 +244,7 @@ public final class LandedCommits {
     private List<String> listCommits(Commit commit) throws GitException {
         ChangeId id = commit.change();
         if (id == null || commit.parents().isEmpty()) {
-            return List.of();
+            return commitsByHostMerge.get(commit.id());
         }
         List<String> commits =
                 commit.listedCommits().isEmpty() ? commitsByLanding.get(commit.id()) : commit.listedCommits();

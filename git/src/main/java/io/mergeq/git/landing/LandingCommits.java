@@ -3,10 +3,13 @@ package io.mergeq.git.landing;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.CommitOptions;
+import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.history.LandedCommits;
@@ -23,6 +26,8 @@ import java.util.stream.Stream;
 
 /** Creates the commits of a landing, and checks that each holds the own diff of its change and nothing else. */
 record LandingCommits(Mirror mirror, LandedCommits.ChangeLookup history, CommitOptions options) {
+    private static final int MAX_ANCESTOR_DEPTH = 100;
+
     /** Creates one commit on {@code tip} for each of {@code changes}, up to the first that cannot land. */
     ApplyResult createCommits(String tip, List<Submission> changes, long commitTimeS) throws GitException {
         List<AcceptedBranch> branches = AcceptedBranch.fromSubmissions(changes);
@@ -34,7 +39,7 @@ record LandingCommits(Mirror mirror, LandedCommits.ChangeLookup history, CommitO
                         commitTimeS);
         int commitCount = result.commits().size();
         if (commitCount > 0) {
-            OwnDiffCheck check = createCheck(tip, branches.subList(0, commitCount), result.tip());
+            OwnDiffCheck check = createCheck(tip, branches.subList(0, commitCount), branches, result.tip());
             for (int index = 0; index < commitCount; index++) {
                 AcceptedBranch branch = branches.get(index);
                 Optional<String> problem = check.findProblem(
@@ -67,7 +72,7 @@ record LandingCommits(Mirror mirror, LandedCommits.ChangeLookup history, CommitO
             return Set.of();
         }
         Map<ChangeId, AcceptedBranch> undecidedById = Maps.uniqueIndex(undecided, AcceptedBranch::getId);
-        OwnDiffCheck check = createCheck(tip, changes, tip);
+        OwnDiffCheck check = createCheck(tip, changes, undecided, tip);
         Set<ChangeId> invalidIds = new HashSet<>();
         for (AcceptedBranch change : changes) {
             List<String> pendingCommits = Stream.iterate(
@@ -84,10 +89,30 @@ record LandingCommits(Mirror mirror, LandedCommits.ChangeLookup history, CommitO
         return invalidIds;
     }
 
-    private OwnDiffCheck createCheck(String tip, List<AcceptedBranch> changes, String lastCommit) throws GitException {
+    private OwnDiffCheck createCheck(
+            String tip, List<AcceptedBranch> changes, List<AcceptedBranch> undecided, String lastCommit)
+            throws GitException {
         List<String> tips = new ArrayList<>(listCommits(changes));
         tips.add(lastCommit);
-        return new OwnDiffCheck(mirror, new LandedCommits(mirror, tip, tips, history), options.mergesCommits());
+        LandedCommits landed = new LandedCommits(mirror, tip, tips, history);
+        undecided.forEach(change -> addLandedAncestors(landed, change));
+        return new OwnDiffCheck(mirror, landed, options.mergesCommits());
+    }
+
+    /** Only the queue's record says which commits of a pull request the code host has squashed. */
+    private void addLandedAncestors(LandedCommits landed, AcceptedBranch change) {
+        ChangeId id =
+                change.analysis().pullRequest() == null ? null : change.spec().parent();
+        for (int depth = 0; id != null && depth < MAX_ANCESTOR_DEPTH; depth++) {
+            FinalChange ancestor = history.findChange(id);
+            if (ancestor == null || !(ancestor.outcome().verdict() instanceof Verdict.Landed verdict)) {
+                return;
+            }
+            landed.addLanding(
+                    Objects.requireNonNull(verdict.commit()),
+                    GitChange.parsePayload(ancestor.payload()).getAnalysis().getOwnCommitsList());
+            id = ancestor.outcome().spec().parent();
+        }
     }
 
     /** Returns how many leading {@code commits} the remote has. The pins of a restored queue may have been deleted. */

@@ -38,12 +38,17 @@ record LandingRecognizer(Mirror mirror) {
         Map<ChangeId, AcceptedBranch> changesById = Maps.uniqueIndex(changes, AcceptedBranch::getId);
         // Children precede their parents.
         Map<String, List<String>> parentsById = new LinkedHashMap<>();
+        Map<String, String> directCommitParents = new LinkedHashMap<>();
         Map<ChangeId, String> landings = new HashMap<>();
         for (int offset = 0; offset == parentsById.size(); offset += PAGE_SIZE) {
             for (List<String> row : readCommits(range, offset)) {
                 List<String> parents = Splitter.on(' ').omitEmptyStrings().splitToList(row.get(1));
                 parentsById.put(row.get(0), parents);
-                AcceptedBranch change = changesById.get(SquashedMessage.findChangeId(row.get(2)));
+                ChangeId id = SquashedMessage.findChangeId(row.get(2));
+                if (id == null && parents.size() == 1) {
+                    directCommitParents.put(row.get(0), parents.get(0));
+                }
+                AcceptedBranch change = changesById.get(id);
                 if (change != null && !parents.isEmpty() && isLanding(row.get(0), parents.get(0), row.get(2), change)) {
                     landings.put(change.getId(), row.get(0));
                 }
@@ -51,6 +56,14 @@ record LandingRecognizer(Mirror mirror) {
         }
         List<String> commits = Lists.reverse(List.copyOf(parentsById.keySet()));
         Map<String, String> mergesById = findFirstParentMerges(parentsById);
+        if (!directCommitParents.isEmpty()) {
+            List<AcceptedBranch> remainingChanges = changes.stream()
+                    .filter(change -> !landings.containsKey(change.getId())
+                            && !mergesById.containsKey(change.change().commit()))
+                    .toList();
+            landings.putAll(new HostMergeRecognizer(mirror)
+                    .findMerges(commits.get(commits.size() - 1), directCommitParents, remainingChanges));
+        }
         Map<String, List<LandingIntent.Member>> membersByCommit = new HashMap<>();
         for (AcceptedBranch change : changes) {
             String head = change.change().commit();
