@@ -3,4 +3,4 @@
 Found by a model, as a tester. The forecast resolves a dependency with a failed build at once, because it has no model of the time that a verdict takes.
 A change that waits for dependencies now gets no estimate if that would be the present.
 
-Test: `ExplanationRoutesTest.givesNoEstimateOfZeroBehindADependencyThatAwaitsItsVerdict`.
+Tests: `ExplanationRoutesTest.givesNoEstimateOfZeroBehindADependencyThatAwaitsItsVerdict`, and in a browser `OutagePageIT.dependencyThatAwaitsItsVerdict`.

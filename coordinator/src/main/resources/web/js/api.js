@@ -3,8 +3,8 @@
 import { getSessionToken } from "./session.js";
 
 const REQUEST_TIMEOUT_MS = 8000;
-/** Any other text is not a token, and may not be a valid header value. */
-const TOKEN_SYNTAX = /^[!-~]{1,2048}$/;
+/** Any other text is not a token, and may not be a valid header value. The maximum length is that of Token.java. */
+const TOKEN_SYNTAX = /^[!-~]{1,4096}$/;
 
 /** A failed request. `code` is the API's error code, or "unreachable". */
 export class ApiError extends Error {

@@ -32,8 +32,9 @@ function describeSlots(worker) {
 }
 
 function describeQuarantine({ since_ms, build, job }, hasLogs) {
+  const jobs = `${job?.includes(",") ? "the jobs" : "job"} ${job}`;
   return [
-    `Its ${job ? `runs of job ${job}` : "builds"} have kept failing since ${formatDateTime(since_ms)}, most recently ${build}. It returns when a build of the mainline passes on it. `,
+    `Its ${job ? `runs of ${jobs}` : "builds"} have kept failing since ${formatDateTime(since_ms)}, most recently ${build}. It returns when a build of the mainline passes on it. `,
     hasLogs && createLogButton(build),
   ];
 }

@@ -23,7 +23,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.By;
+import org.openqa.selenium.WindowType;
 
 /** Drives the cluster view as an administrator, on three coordinators and two workers. */
 class ClusterPageIT {
@@ -168,6 +171,28 @@ class ClusterPageIT {
         assertThat(createClient(session, 2).getClusterStatus().node().name()).isEqualTo("coordinator-3");
         assertThatThrownBy(() -> createClient(session, 2).redeemSignInCode(code))
                 .hasMessageContaining("already used");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Pause landing, incident, Resume landing,", "Set budget, 7, Set budget, 20"})
+    void refusesARequestThatAnotherTabHasSentAndUndone(
+            String action, String input, String undoAction, String undoInput) {
+        browser.clickElement(action);
+        browser.enterText("dialog input", input);
+        String firstTab = browser.driver.getWindowHandle();
+        browser.driver.switchTo().newWindow(WindowType.TAB);
+        browser.driver.get(config.urls().get(0) + "/#/cluster");
+        browser.applyAction(action, input);
+        browser.driver.navigate().refresh();
+        browser.applyAction(undoAction, undoInput);
+        browser.driver.close();
+        browser.driver.switchTo().window(firstTab);
+
+        browser.clickSelector("dialog .primary");
+
+        browser.waitForText("dialog .error", "Not applied");
+        assertThat(client.getQueueSummary().landingPause()).isNull();
+        assertThat(client.getQueueSummary().budget()).isNotEqualTo(7);
     }
 
     @Test

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
 
 /** Follows a valid change's page through each kind of outage, from its start until the change lands. */
 @RequiresSandbox
@@ -199,6 +200,47 @@ class OutagePageIT {
 
     @Test
     @Order(6)
+    void dependencyThatAwaitsItsVerdict() throws IOException {
+        Path directory = faultFile.getParent();
+        Files.writeString(faultFile, """
+                if [ -f t0/defect ] && [ ! -f t0/valid ]; then
+                  mkdir '%1$s/failed' || until [ -f '%1$s/released' ]; do sleep 0.2; done
+                  exit 1
+                fi""".formatted(directory));
+        for (String id : List.of("defect", "valid")) {
+            remote.createBranch(id, Map.of("t0/" + id, "text\n"));
+            client.submitBranch(new BranchSubmitRequest(id, id));
+        }
+        ProcessCluster.waitUntil("the failed build of defect", () -> hasBuild("defect", BuildDetail.Result.FAILED));
+        ProcessCluster.waitUntil("the passed build of valid", () -> hasBuild("valid", BuildDetail.Result.PASSED));
+
+        browser.openChange("valid");
+        browser.waitForText("main", "It waits for 1 unresolved dependency", "Lands in about");
+        assertThat(browser.driver.findElement(By.tagName("main")).getText()).doesNotContain("0s to 0s");
+
+        Files.createFile(directory.resolve("released"));
+        browser.waitForText(".banner", "Landed");
+        Files.writeString(faultFile, "");
+    }
+
+    @Test
+    @Order(7)
+    void directPushesOntoABrokenMainline() throws IOException {
+        Files.writeString(faultFile, "! grep -s broken t1/state");
+        String brokenCommit = remote.pushToMainline(Map.of("t1/state", "broken"));
+        browser.clickElement("Queue");
+        browser.waitForText(".banner", "The mainline is broken (last checked at " + brokenCommit.substring(0, 12));
+
+        String laterCommit = remote.pushToMainline(Map.of("t1/unrelated", "text"));
+        browser.waitForText(".banner", "The mainline is broken (last checked at " + laterCommit.substring(0, 12));
+
+        remote.pushToMainline(Map.of("t1/state", "repaired"));
+        browser.waitForCount(".banner.failed", 0);
+        Files.writeString(faultFile, "");
+    }
+
+    @Test
+    @Order(8)
     void requiredJobWithoutWorker() throws IOException {
         String jobs = "format: mergeq-jobs/1\njobs: [{name: test, command: 'true', labels: [arm]}]\n";
         remote.pushToMainline(Map.of(JobFile.PATH, jobs));
@@ -214,7 +256,30 @@ class OutagePageIT {
     }
 
     @Test
-    @Order(7)
+    @Order(9)
+    void workerThatFailsTwoJobs() throws IOException {
+        String command = "command: \"sh '" + faultFile + "'\"";
+        remote.pushToMainline(Map.of(
+                JobFile.PATH,
+                "format: mergeq-jobs/1\njobs: [{name: lint, %s}, {name: test, %s}]\n".formatted(command, command)));
+        Files.writeString(faultFile, "case $MERGEQ_TARGETS_FILE in */worker-1/*) exit 75;; *) sleep 1;; esac");
+        while (client.getClusterStatus().workers().stream()
+                .noneMatch(worker -> worker.quarantine() != null
+                        && String.valueOf(worker.quarantine().job()).contains(","))) {
+            submitChange();
+        }
+
+        browser.clickElement("Cluster");
+        browser.waitForText("[data-key=worker-1]", "quarantined", "Its runs of the jobs ", "lint", "test");
+        assertThat(client.getQueueSummary().quarantinedWorkerCount()).isOne();
+
+        Files.writeString(faultFile, "");
+        browser.waitForText("[data-key=worker-1]", "healthy");
+        ProcessCluster.waitUntil("all verdicts", () -> client.getQueueSummary().pendingCount() == 0);
+    }
+
+    @Test
+    @Order(10)
     void stoppedCiSystem(@TempDir Path directory) throws IOException {
         Path script = Files.writeString(directory.resolve("launch.sh"), "echo connection refused; exit 1");
         Path launcherFile = Files.writeString(
@@ -254,6 +319,10 @@ class OutagePageIT {
             }
             assertThat(ciCluster.createClient().getQueueSummary().problems()).isEmpty();
         }
+    }
+
+    private static boolean hasBuild(String id, BuildDetail.Result result) {
+        return client.getChange(id).builds().stream().anyMatch(build -> build.result() == result);
     }
 
     /** Submits a change of a target that no earlier change affects, and returns its id. */

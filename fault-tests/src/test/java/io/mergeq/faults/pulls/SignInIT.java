@@ -1,17 +1,20 @@
 package io.mergeq.faults.pulls;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.UserDetail;
+import io.mergeq.cli.cluster.LocalCluster;
+import io.mergeq.cli.cluster.NodeRole;
+import io.mergeq.cli.testing.Browser;
 import io.mergeq.cli.testing.CommandProcess;
+import io.mergeq.cli.testing.InstalledPrograms;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.config.LoopbackPorts;
-import io.mergeq.faults.Directories;
 import io.mergeq.git.testing.RequiresSandbox;
+import java.io.IOException;
 import java.net.CookieManager;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -27,84 +30,132 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Signs in through a real Gitea, as a browser does. */
 @RequiresSandbox
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SignInIT {
     private static final Pattern HIDDEN_INPUT =
             Pattern.compile("<input type=\"hidden\" name=\"(\\w+)\" value=\"([^\"]*)\"");
 
     private String giteaUrl;
     private URI queueUrl;
+    private Path root;
+    private Deployment deployment;
+    private List<URI> coordinatorUrls;
 
-    @Test
-    void engineersSignInWithTheRightsThatGiteaGivesThem() throws Exception {
-        assumeTrue(
-                CommandProcess.startProgram(Map.of(), "sh", "-c", "command -v gitea")
-                                .waitForResult()
-                                .exitStatus()
-                        == 0,
-                "gitea is not on PATH");
-        Path root = Deployment.createDirectory();
+    @BeforeAll
+    void connectRepository() throws IOException {
+        InstalledPrograms.requireProgram("gitea");
+        root = Deployment.createDirectory();
         int port = LoopbackPorts.findFreeRange(1);
         giteaUrl = "http://127.0.0.1:" + port;
         GiteaServer gitea = new GiteaServer(root.resolve("gitea"), port);
-        try (Deployment deployment = new Deployment(
+        deployment = new Deployment(
                 root,
                 gitea,
                 new Deployment.Settings(
-                        1, 1, Duration.ofSeconds(1), false, List.of("--coordinators=1", "--workers=1")))) {
-            queueUrl = ClientConfig.load(deployment.getClusterDirectory().getClientConfigFile())
-                    .urls()
-                    .get(0);
-            String token = Files.readString(root.resolve("gitea/admin-token")).strip();
-            JsonClient api = new JsonClient(giteaUrl + "/api/v1", () -> token);
-            JsonNode application = api.sendJson(
-                    "POST",
-                    "/user/applications/oauth2",
-                    Map.of(
-                            "name",
-                            "mergeq",
-                            "confidential_client",
-                            true,
-                            "redirect_uris",
-                            List.of(queueUrl + "/auth/callback")));
-            String owner = TestHost.WRITERS.get(0);
-            api.sendJson(
-                    "PUT", "/teams/" + api.getJson("/orgs/wutong/teams").at("/0/id") + "/members/" + owner, Map.of());
-            List<String> arguments = new ArrayList<>(List.of(
-                    "connect",
-                    "--administrator-team=wutong/owners",
-                    "--oauth-client-id=" + application.get("client_id").asText(),
-                    "--oauth-secret-file="
-                            + Files.writeString(
-                                    root.resolve("secret"),
-                                    application.get("client_secret").asText())));
-            arguments.addAll(gitea.getConnectArguments());
-            deployment.runMergeq(arguments);
+                        1, 1, Duration.ofSeconds(1), false, List.of("--coordinators=3", "--workers=1")));
+        coordinatorUrls = ClientConfig.load(deployment.getClusterDirectory().getClientConfigFile())
+                .urls();
+        queueUrl = coordinatorUrls.get(0);
+        String token = Files.readString(root.resolve("gitea/admin-token")).strip();
+        JsonClient api = new JsonClient(giteaUrl + "/api/v1", () -> token);
+        JsonNode application = api.sendJson(
+                "POST",
+                "/user/applications/oauth2",
+                Map.of(
+                        "name",
+                        "mergeq",
+                        "confidential_client",
+                        true,
+                        "redirect_uris",
+                        coordinatorUrls.stream()
+                                .map(url -> url + "/auth/callback")
+                                .toList()));
+        String owner = TestHost.WRITERS.get(0);
+        api.sendJson("PUT", "/teams/" + api.getJson("/orgs/wutong/teams").at("/0/id") + "/members/" + owner, Map.of());
+        List<String> arguments = new ArrayList<>(List.of(
+                "connect",
+                "--administrator-team=wutong/owners",
+                "--oauth-client-id=" + application.get("client_id").asText(),
+                "--oauth-secret-file="
+                        + Files.writeString(
+                                root.resolve("secret"),
+                                application.get("client_secret").asText())));
+        arguments.addAll(gitea.getConnectArguments());
+        deployment.runMergeq(arguments);
+    }
 
-            String code = signIn(queueUrl, owner, "?cli=1")
-                    .body()
-                    .lines()
-                    .reduce((first, second) -> second)
-                    .orElseThrow();
-            assertThat(runLogin(root, code)).isEqualTo(new UserDetail(owner, true));
-            String writer = TestHost.WRITERS.get(1);
-            assertThat(runLogin(
-                            root,
-                            signIn(queueUrl, writer, "").uri().getFragment().replace("sign-in=", "")))
-                    .isEqualTo(new UserDetail(writer, false));
-            URI otherHostUrl = URI.create("http://localhost:" + queueUrl.getPort());
-            String otherWriter = TestHost.WRITERS.get(2);
-            assertThat(signIn(otherHostUrl, otherWriter, "?cli=1").body()).contains("It signs in as " + otherWriter);
-            assertThat(signIn(queueUrl, TestHost.CONTRIBUTOR, "").body())
-                    .contains("has no push permission", "<a class=\"button\" href=\"login\">Try again");
-            assertThat(openPage(HttpClient.newHttpClient(), queueUrl + "/auth/callback?code=x&state=y")
-                            .statusCode())
-                    .isEqualTo(403);
+    @AfterAll
+    void stopDeployment() throws IOException {
+        if (deployment != null) {
+            deployment.closeAndDelete();
         }
-        Directories.deleteDirectory(root);
+    }
+
+    @Test
+    @Order(1)
+    void engineersSignInWithTheRightsThatGiteaGivesThem() throws Exception {
+        String owner = TestHost.WRITERS.get(0);
+        String code = signIn(queueUrl, owner, "?cli=1")
+                .body()
+                .lines()
+                .reduce((first, second) -> second)
+                .orElseThrow();
+        assertThat(runLogin(root, code)).isEqualTo(new UserDetail(owner, true));
+        String writer = TestHost.WRITERS.get(1);
+        assertThat(runLogin(
+                        root, signIn(queueUrl, writer, "").uri().getFragment().replace("sign-in=", "")))
+                .isEqualTo(new UserDetail(writer, false));
+        URI otherHostUrl = URI.create("http://localhost:" + queueUrl.getPort());
+        String otherWriter = TestHost.WRITERS.get(2);
+        assertThat(signIn(otherHostUrl, otherWriter, "?cli=1").body()).contains("It signs in as " + otherWriter);
+        assertThat(signIn(queueUrl, TestHost.CONTRIBUTOR, "").body())
+                .contains("has no push permission", "<a class=\"button\" href=\"login\">Try again");
+        assertThat(openPage(HttpClient.newHttpClient(), queueUrl + "/auth/callback?code=x&state=y")
+                        .statusCode())
+                .isEqualTo(403);
+    }
+
+    @Test
+    @Order(2)
+    void signInEndsOnThePageWhereItBeganEvenWithoutTheFirstCoordinator(@TempDir Path profileDirectory)
+            throws IOException {
+        String user = TestHost.WRITERS.get(3);
+        String pageUrl = coordinatorUrls.get(1) + "/#/cluster";
+        try (Browser browser = new Browser(profileDirectory)) {
+            browser.driver.get(pageUrl);
+            browser.clickElement("Sign in with Gitea");
+            browser.enterText("#user_name", user);
+            browser.enterText("#password", "test-password\n");
+            browser.clickSelector("#authorize-app");
+            browser.waitForText("#user", user);
+            assertThat(browser.driver.getCurrentUrl()).isEqualTo(pageUrl);
+
+            browser.clickElement("Sign out");
+            ProcessHandle first = LocalCluster.load(deployment.getClusterDirectory())
+                    .listNodes(NodeRole.COORDINATOR)
+                    .get(0)
+                    .findProcess()
+                    .orElseThrow();
+            first.destroyForcibly();
+            deployment.waitUntil(
+                    "another leader",
+                    () -> !first.isAlive() && deployment.getClient().getClusterStatus() != null);
+            browser.clickElement("Sign in with Gitea");
+            browser.waitForText("#user", user);
+            assertThat(browser.driver.getCurrentUrl()).isEqualTo(pageUrl);
+        }
     }
 
     private UserDetail runLogin(Path root, String code) throws Exception {
