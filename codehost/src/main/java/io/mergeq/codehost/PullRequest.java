@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -79,9 +80,18 @@ public record PullRequest(
      * @param startTime after this, every such event is on record, and there is none; at least {@code rewriteTime}
      * @param endTime when the pull request was closed, which ends the record; {@link Long#MAX_VALUE} while it is open, and 0 while the record lacks the latest push
      * @param commitsByTime the commits at which the branch is known to have been; it may omit any
+     * @param pushedCommits the commits that the base branch lacked when they were pushed; empty if unknown
      */
     public record HeadHistory(
-            long rewriteTime, long startTime, long endTime, NavigableMap<Long, String> commitsByTime) {
+            long rewriteTime,
+            long startTime,
+            long endTime,
+            NavigableMap<Long, String> commitsByTime,
+            Set<String> pushedCommits) {
+        public HeadHistory(long rewriteTime, long startTime, long endTime, NavigableMap<Long, String> commitsByTime) {
+            this(rewriteTime, startTime, endTime, commitsByTime, Set.of());
+        }
+
         public HeadHistory(long rewriteTime, long startTime, long endTime) {
             this(rewriteTime, startTime, endTime, Collections.emptyNavigableMap());
         }

@@ -1,6 +1,10 @@
 package io.mergeq.git;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import com.google.common.collect.Streams;
 import io.mergeq.core.queue.ChangeId;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -10,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Compares what a change lands with the diff that a code host showed for it. That diff starts at the merge base with the target
@@ -28,25 +33,27 @@ public record ApprovedDiff(Mirror mirror) {
     /**
      * Like {@link #listUnshownPaths(GitChange, List)}, for each tip that the fetched mainline has had since {@code time}.
      *
+     * @param knownTip a tip that the mainline had before {@code time}. A direct push can be much later than its committer time
      * @param landedInTime whether a change had landed at {@code time}. Its commit is created before the push, which can take long
      */
-    public List<String> listUnshownPaths(GitChange change, Instant time, Predicate<ChangeId> landedInTime)
-            throws GitException {
+    public List<String> listUnshownPaths(
+            GitChange change, Instant time, String knownTip, Predicate<ChangeId> landedInTime) throws GitException {
         Instant startTime = findLanding(
                         "--first-parent", "--min-age=" + time.getEpochSecond(), MirrorFiles.MAINLINE_REF)
                 .filter(landing -> !landedInTime.test(landing.id()))
                 .map(Landing::commitTime)
                 .orElse(time);
-        List<String> tips = listMainlineTips(change.commit(), startTime);
-        List<String> newestBases = listMergeBases(tips.get(0), change.commit());
+        List<String> newestBases = listMergeBases(MirrorFiles.MAINLINE_REF, change.commit());
         Set<String> shownBases = new HashSet<>(newestBases);
-        if (tips.size() > 1) {
-            collectMergeBases(
-                    tips,
-                    newestBases,
-                    listMergeBases(tips.get(tips.size() - 1), change.commit()),
-                    change.commit(),
-                    shownBases);
+        for (List<String> tips : List.of(listMainlineTips(change.commit(), startTime), listTipsSince(knownTip))) {
+            if (tips.size() > 1) {
+                collectMergeBases(
+                        tips,
+                        newestBases,
+                        listMergeBases(tips.get(tips.size() - 1), change.commit()),
+                        change.commit(),
+                        shownBases);
+            }
         }
         if (shownBases.size() > 1 && !newestBases.isEmpty()) {
             removeBasesBeforeLanding(shownBases, newestBases.get(0));
@@ -104,9 +111,31 @@ public record ApprovedDiff(Mirror mirror) {
                                 ? merge.conflictingPaths()
                                 : listModifiedPaths(base, change.commit()));
                 paths.addAll(listModifiedPaths(merge.tree(), change.commit()));
+                for (String path : merger.findUnionPaths(change.commit(), listModifiedPaths(base, change.commit()))) {
+                    if (restoresLine(path, shownBase, base, change.commit())) {
+                        paths.add(path);
+                    }
+                }
             }
         }
         return List.copyOf(paths);
+    }
+
+    /** Returns whether {@code head} adds a line that {@code base} removed from {@code shownBase}. A union merge can keep it silently. */
+    private boolean restoresLine(String path, String shownBase, String base, String head) throws GitException {
+        Multiset<String> baseLines = readLines(base, path);
+        return Multisets.intersection(
+                        Multisets.difference(readLines(shownBase, path), baseLines),
+                        Multisets.difference(readLines(head, path), baseLines))
+                .stream()
+                .anyMatch(line -> !line.isBlank());
+    }
+
+    private Multiset<String> readLines(String tree, String path) throws GitException {
+        return HashMultiset.create(new CommitFiles(mirror)
+                .readFirstFile(tree, List.of(path))
+                .lines()
+                .toList());
     }
 
     /** Returns the tips, newest first. No tip is older than a mainline commit that {@code head} contains. */
@@ -127,6 +156,18 @@ public record ApprovedDiff(Mirror mirror) {
             Splitter.on(' ').splitToStream(line).skip(1).findFirst().ifPresent(tips::add);
         }
         return tips;
+    }
+
+    /** Returns the tips down to {@code knownTip}, newest first, or none if a force-push has deleted that commit. */
+    private List<String> listTipsSince(String knownTip) throws GitException {
+        if (!mirror.tryFetchCommits(List.of(knownTip))) {
+            return List.of();
+        }
+        String descendants = mirror.getGit()
+                .runCommand("rev-list", "--first-parent", "--ancestry-path", knownTip + ".." + MirrorFiles.MAINLINE_REF)
+                .output();
+        return Streams.concat(Stream.of(MirrorFiles.MAINLINE_REF), descendants.lines(), Stream.of(knownTip))
+                .toList();
     }
 
     /** Merge bases only advance along {@code tips}, so a range whose ends have equal ones needs no search. */

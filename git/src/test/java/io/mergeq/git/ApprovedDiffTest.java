@@ -11,6 +11,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ApprovedDiffTest {
     private static final Instant FUTURE = Instant.parse("2096-01-01T00:00:00Z");
@@ -36,14 +38,16 @@ class ApprovedDiffTest {
         GitChange change = createChild(Map.of("users.py", "remove()\n", "typo", "fixed"));
         assertThat(diffs.listShownPaths(change.commit(), root)).containsExactly("typo");
         assertThat(diffs.listOwnPaths(change)).containsExactly("typo", "users.py");
-        assertThat(diffs.listUnshownPaths(change, FUTURE, id -> true)).containsExactly("users.py");
+        assertThat(diffs.listUnshownPaths(change, FUTURE, mirror.fetchMainline(), id -> true))
+                .containsExactly("users.py");
         assertThat(diffs.listUnshownPaths(change, List.of(root, guard))).containsExactly("users.py");
         assertThat(diffs.listUnshownPaths(change, List.of(guard))).isEmpty();
     }
 
     @Test
     void diffThatAlsoShowsAnInheritedCommitIsValid() throws IOException {
-        assertThat(diffs.listUnshownPaths(createChild(Map.of("typo", "fixed")), FUTURE, id -> true))
+        assertThat(diffs.listUnshownPaths(
+                        createChild(Map.of("typo", "fixed")), FUTURE, mirror.fetchMainline(), id -> true))
                 .isEmpty();
     }
 
@@ -59,17 +63,47 @@ class ApprovedDiffTest {
         mergeIntoMainline(remote.pushToMainline(Map.of("before", "text")), guard, "Merge the guard");
         remote.pushToMainline(Map.of("after", "text"));
         mirror.fetchMainline();
-        assertThat(diffs.listUnshownPaths(change, Instant.ofEpochSecond(1), id -> true))
+        assertThat(diffs.listUnshownPaths(change, Instant.ofEpochSecond(1), mirror.fetchMainline(), id -> true))
                 .containsExactly("users.py");
-        assertThat(diffs.listUnshownPaths(change, FUTURE, id -> true)).isEmpty();
+        assertThat(diffs.listUnshownPaths(change, FUTURE, mirror.fetchMainline(), id -> true))
+                .isEmpty();
     }
 
     @Test
     void approvalDuringThePushOfTheInheritedCommitDidNotShowItsRevert() throws IOException {
         GitChange change = createChild(Map.of("users.py", "remove()\n", "typo", "fixed"));
         mergeIntoMainline(root, guard, "Merge\n\nMergeq-Change-Id: guard");
-        assertThat(diffs.listUnshownPaths(change, FUTURE, id -> false)).containsExactly("users.py");
-        assertThat(diffs.listUnshownPaths(change, FUTURE, id -> true)).isEmpty();
+        assertThat(diffs.listUnshownPaths(change, FUTURE, mirror.fetchMainline(), id -> false))
+                .containsExactly("users.py");
+        assertThat(diffs.listUnshownPaths(change, FUTURE, mirror.fetchMainline(), id -> true))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void directPushAfterTheApprovalWasNotShownWhateverItsCommitterTime(boolean fastForward) throws IOException {
+        GitChange change = createChild(Map.of("users.py", "remove()\n", "typo", "fixed"));
+        if (fastForward) {
+            remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", guard);
+        } else {
+            mergeIntoMainline(root, guard, "Merge the guard");
+        }
+        String pushed = mirror.fetchMainline();
+        assertThat(diffs.listUnshownPaths(change, FUTURE, root, id -> true)).containsExactly("users.py");
+        assertThat(diffs.listUnshownPaths(change, FUTURE, pushed, id -> true)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unionMergeDoesNotHideARestoredLine(boolean restores) throws IOException {
+        String shown = remote.pushToMainline(Map.of(".gitattributes", "admins merge=union\n", "admins", "ada\nraj\n"));
+        String base =
+                remote.createBranch("removal", shown, Map.of("admins", "ada\n")).commit();
+        String head = remote.createBranch("child", base, Map.of("admins", restores ? "ada\nraj\nmei\n" : "ada\nmei\n"))
+                .commit();
+        mirror.fetchCommits(List.of(head));
+        assertThat(diffs.listUnshownPaths(new GitChange("child", head, List.of(base)), List.of(shown)))
+                .isEqualTo(restores ? List.of("admins") : List.of());
     }
 
     @Test
@@ -80,7 +114,10 @@ class ApprovedDiffTest {
                 remote.createBranch("local", root, Map.of("notes", "text")).commit(), landing, "Merge branch main");
         mirror.fetchCommits(List.of(change.commit()));
         assertThat(diffs.listUnshownPaths(
-                        new GitChange("edit", change.commit(), List.of(landing)), Instant.ofEpochSecond(1), id -> true))
+                        new GitChange("edit", change.commit(), List.of(landing)),
+                        Instant.ofEpochSecond(1),
+                        landing,
+                        id -> true))
                 .isEmpty();
     }
 

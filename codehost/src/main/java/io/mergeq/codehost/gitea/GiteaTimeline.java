@@ -9,14 +9,18 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The events of one pull request. Gitea numbers the events of all issues in order, so their ids serve as times. */
 record GiteaTimeline(List<JsonNode> events) {
     /** The last commit in the event of a push is the new head. */
     private static final Pattern PUSHED_HEAD = Pattern.compile("\"(\\w+)\"]");
+
+    private static final Pattern PUSHED_COMMIT = Pattern.compile("\"([0-9a-f]{40})\"");
 
     static GiteaTimeline readTimeline(GiteaApi api, long number) {
         // Without a page number, Gitea returns the whole timeline.
@@ -123,7 +127,16 @@ record GiteaTimeline(List<JsonNode> events) {
 
                 // Gitea records a push after it has moved the head.
                 headCommit.equals(commitsByTime.get(findLatestTime(streamEvents("pull_push")))) ? closingTime : 0,
-                commitsByTime);
+                commitsByTime,
+                rewriteTime > 0 ? Set.of() : listPushedCommits());
+    }
+
+    private Set<String> listPushedCommits() {
+        return streamEvents("pull_push")
+                .flatMap(event ->
+                        PUSHED_COMMIT.matcher(event.path("body").asText()).results())
+                .map(match -> match.group(1))
+                .collect(Collectors.toSet());
     }
 
     private Stream<JsonNode> streamEvents(String... types) {

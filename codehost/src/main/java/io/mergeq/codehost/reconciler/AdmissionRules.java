@@ -72,6 +72,12 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue, ApprovalRules appro
                     ? findWithdrawalReason(entry, renamed.get())
                     : Optional.of(describeWrongBase(pullRequest));
         }
+        // A base without a commit was deleted, and counts as protected only because its protection is unknown.
+        if (!targetsDefaultBranch(pullRequest)
+                && pullRequest.base().isProtected()
+                && !pullRequest.base().commit().isEmpty()) {
+            return Optional.of(describeWrongBase(pullRequest));
+        }
         if (origin.baseChangeId() != null && base.isEmpty()) {
             return Optional.of("its parent " + origin.baseChangeId() + " did not land");
         }

@@ -11,6 +11,7 @@ import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.ModifiedPaths;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class ApprovalRules {
 
     private static final int MAX_CACHE_SIZE = 50_000;
+
+    /** Selects only the mainline's latest tip. git reads no date after 2099. */
+    private static final Instant MAX_TIME = Instant.parse("2099-01-01T00:00:00Z");
 
     private final CodeHost host;
     private final PullRequestQueue queue;
@@ -78,7 +82,7 @@ final class ApprovalRules {
         List<BranchRules.Review> counted = new ArrayList<>();
         for (BranchRules.Review review : reviews) {
             List<String> unshownPaths =
-                    review.approvesCommit(entry.commit()) ? listUnshownPaths(review, entry) : List.of();
+                    review.approvesCommit(entry.commit()) ? listUnshownPaths(pullRequest, review, entry) : List.of();
             paths.addAll(unshownPaths);
             if (unshownPaths.isEmpty()) {
                 counted.add(review);
@@ -90,14 +94,23 @@ final class ApprovalRules {
                         + ModifiedPaths.formatPaths(paths));
     }
 
-    private List<String> listUnshownPaths(BranchRules.Review review, QueueEntry entry) {
+    private List<String> listUnshownPaths(PullRequest pullRequest, BranchRules.Review review, QueueEntry entry) {
         PullRequestRepository repository = queue.getRepository();
         String parentId = entry.origin().baseChangeId();
         if (parentId == null || review.baseBranch().equals(host.getDefaultBranch())) {
-            return repository.listUnshownPaths(entry.id(), review.submittedAt());
+            return repository.listUnshownPaths(
+                    entry.id(), showedOnlyOwnCommits(pullRequest, review, entry) ? MAX_TIME : review.submittedAt());
         }
         ParentAtTime key = new ParentAtTime(new ChangeId(parentId), review.time());
         return repository.listUnshownPaths(entry.id(), Caches.loadValue(parentTips, key, () -> listParentTips(key)));
+    }
+
+    /** Returns whether the host's record proves that the mainline had all other commits of {@code entry} before {@code review}. */
+    private boolean showedOnlyOwnCommits(PullRequest pullRequest, BranchRules.Review review, QueueEntry entry) {
+        PullRequest.HeadHistory history = pullRequest.history().get();
+        return review.baseBranch().equals(host.getDefaultBranch())
+                && history.commitsByTime().higherKey(review.time()) == null
+                && history.pushedCommits().equals(Set.copyOf(entry.ownCommits()));
     }
 
     /** The parent's branch was only fast-forwarded, from its latest known commit, or else from any of its own. */

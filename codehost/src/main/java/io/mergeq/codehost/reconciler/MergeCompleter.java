@@ -17,6 +17,7 @@ record MergeCompleter(
         StatusReporter reporter,
         OptionalSteps steps) {
     private static final Logger LOGGER = LoggerFactory.getLogger(MergeCompleter.class);
+    private static final int EARLY_ATTEMPT_COUNT = 2;
 
     /** Returns false if the call must be repeated. The final status is written last, and makes later calls do nothing. */
     boolean completeMerge(PullRequest pullRequest, QueueEntry entry, String landedCommit) {
@@ -43,15 +44,18 @@ record MergeCompleter(
         return true;
     }
 
-    /** A failure does not delay the parent, because {@link #releaseBranch} repeats this. */
+    /** A repeated failure does not delay the parent. {@link #releaseBranch} repeats this, but the children may need new approvals. */
     private void retargetChildrenEarly(PullRequest pullRequest) {
-        try {
-            readBranchUsage(pullRequest).childNumbers().forEach(this::retargetChild);
-        } catch (CodeHostException e) {
-            LOGGER.warn(
-                    "The children of pull request {} keep their base for now: {}",
-                    pullRequest.number(),
-                    e.getMessage());
+        for (int attempt = 0; attempt < EARLY_ATTEMPT_COUNT; attempt++) {
+            try {
+                readBranchUsage(pullRequest).childNumbers().forEach(this::retargetChild);
+                return;
+            } catch (CodeHostException e) {
+                LOGGER.warn(
+                        "The children of pull request {} keep their base for now: {}",
+                        pullRequest.number(),
+                        e.getMessage());
+            }
         }
     }
 

@@ -14,6 +14,9 @@ public interface PullRequestRepository {
     /** Like {@link #listUnshownPaths(ChangeId, List)}, for each tip that the mainline has had since {@code time}. */
     List<String> listUnshownPaths(ChangeId id, Instant time);
 
+    /** Returns whether change {@code id}, which is on the mainline, had landed at {@code time}. */
+    boolean hasLandedBefore(ChangeId id, Instant time);
+
     /** Returns the paths that change {@code id} modifies. */
     List<String> listOwnPaths(ChangeId id);
 

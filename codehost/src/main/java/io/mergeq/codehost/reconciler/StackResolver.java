@@ -2,12 +2,16 @@ package io.mergeq.codehost.reconciler;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.core.queue.ChangeId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,9 @@ final class StackResolver {
     private final PullRequestQueue queue;
     private final AdmissionRules rules;
     private final Cache<String, QueueEntry> landedEntriesByBranch = createCache();
+    private final LoadingCache<String, Set<ChangeId>> landedIdsByBranch = CacheBuilder.newBuilder()
+            .maximumSize(MAX_CACHE_SIZE)
+            .build(CacheLoader.from(() -> ConcurrentHashMap.newKeySet()));
     private final Cache<Approval, Boolean> verifiedApprovals = createCache();
 
     /** Gitea deletes its record of pushes when the base changes, so the start of that record is read beforehand. */
@@ -43,6 +50,7 @@ final class StackResolver {
     void recordFinalEntry(QueueEntry entry, @Nullable String branch) {
         if (entry.isLanded() && branch != null) {
             landedEntriesByBranch.put(branch, entry);
+            landedIdsByBranch.getUnchecked(branch).add(entry.id());
         }
     }
 
@@ -70,7 +78,7 @@ final class StackResolver {
     /** Returns the users whose approvals of {@code pullRequest} omitted only commits that {@code parent} contains. */
     List<String> listVerifiedApprovers(PullRequest pullRequest, QueueEntry parent) {
         return rules.approvals().listStackedApprovals(pullRequest).stream()
-                .filter(review -> verifyApproval(review, parent))
+                .filter(review -> verifyApproval(pullRequest, review, parent))
                 .map(BranchRules.Review::user)
                 .toList();
     }
@@ -90,9 +98,9 @@ final class StackResolver {
         return rules.tryRetarget(pullRequest);
     }
 
-    private boolean verifyApproval(BranchRules.Review review, QueueEntry parent) {
+    private boolean verifyApproval(PullRequest child, BranchRules.Review review, QueueEntry parent) {
         long startTime = parent.origin().headHistoryStart();
-        if (startTime == 0 || startTime >= review.time()) {
+        if (startTime == 0 || startTime >= review.time() || mayHaveLeftOtherParent(child, review, parent)) {
             return false;
         }
         Approval key = new Approval(review, parent.id());
@@ -100,19 +108,37 @@ final class StackResolver {
         if (known != null) {
             return known;
         }
+        // A rename moves the head of the parent and the base of the child together, so only current names are
+        // comparable.
         Optional<PullRequest.HeadHistory> history = rules.readPullRequest(
                         parent.origin().number())
-                .filter(current -> review.baseBranch().equals(parent.origin().headBranch())
-                        || review.baseBranch().equals(current.headBranch()))
+                .filter(current -> review.baseBranch()
+                        .equals(current.headBranch() == null ? parent.origin().headBranch() : current.headBranch()))
                 .filter(current -> current.headCommit().equals(parent.commit()))
                 .map(current -> current.history().get());
+        if (history.filter(times -> !hasLeftParentBefore(child, times.endTime()))
+                .isPresent()) {
+            return false;
+        }
         boolean verified = history.filter(
                         times -> times.rewriteTime() < review.time() && review.time() < times.endTime())
                 .isPresent();
-        if (history.filter(times -> times.endTime() == 0).isEmpty()) {
-            verifiedApprovals.put(key, verified);
-        }
+        verifiedApprovals.put(key, verified);
         return verified;
+    }
+
+    /** Once the parent is closed, any branch can take its name. mergeq therefore retargets the children before that. */
+    private boolean hasLeftParentBefore(PullRequest child, long parentEndTime) {
+        return parentEndTime == Long.MAX_VALUE
+                || (rules.targetsDefaultBranch(child) && child.history().get().startTime() < parentEndTime);
+    }
+
+    /** Returns whether another change has landed since {@code review} from a branch with the name of the former base. */
+    private boolean mayHaveLeftOtherParent(PullRequest child, BranchRules.Review review, QueueEntry parent) {
+        return rules.targetsDefaultBranch(child)
+                && landedIdsByBranch.getUnchecked(review.baseBranch()).stream()
+                        .anyMatch(id -> !id.equals(parent.id())
+                                && !queue.getRepository().hasLandedBefore(id, review.submittedAt()));
     }
 
     /** Returns all pending entries, and then the one that landed from {@code branch}. */

@@ -52,6 +52,15 @@ class GiteaTimelineTest {
     }
 
     @Test
+    void pushedCommitsAreUnknownAfterAForcePush() {
+        String commit = "a".repeat(40);
+        addEvent("pull_push", "mei", PUSH.replace("kept", commit));
+        assertThat(computeHistory("dropped").pushedCommits()).containsExactly(commit);
+        addEvent("pull_push", "mei", FORCE_PUSH);
+        assertThat(computeHistory("kept").pushedCommits()).isEmpty();
+    }
+
+    @Test
     void historyOfAPullRequestThatWasOpenedEmptyStartsAtItsFirstPush() {
         addEvent("label", "mei", "1");
         addEvent("pull_push", "mei", PUSH);

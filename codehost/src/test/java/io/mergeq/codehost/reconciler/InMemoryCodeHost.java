@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -34,9 +35,11 @@ final class InMemoryCodeHost implements CodeHost {
         PullRequest.BaseBranch base = new PullRequest.BaseBranch("main", "tip", true);
         PullRequest.LabelEvent labelEvent = new PullRequest.LabelEvent("1", "mei", true);
         PullRequest.UrgentLabel urgentLabel;
+        String headBranch;
         String unmetRequirement;
         String unmetRequirementAfterRetargeting;
         boolean refusesRetargeting;
+        boolean ignoresRetargeting;
         boolean fromFork;
         boolean branchMoved;
         boolean requiresCodeOwners;
@@ -120,7 +123,7 @@ final class InMemoryCodeHost implements CodeHost {
                         state.open,
                         false,
                         state.base,
-                        state.fromFork ? null : "branch-" + number,
+                        state.fromFork ? null : Objects.requireNonNullElse(state.headBranch, "branch-" + number),
                         state.headCommit,
                         state.open ? state.labelEvent : null,
                         state.urgentLabel,
@@ -211,7 +214,7 @@ final class InMemoryCodeHost implements CodeHost {
             if (state.refusesRetargeting) {
                 throw new CodeHostException("the pull request already exists", 409);
             }
-            state.base = new State().base;
+            state.base = state.ignoresRetargeting ? state.base : new State().base;
             state.unmetRequirement = state.unmetRequirementAfterRetargeting;
         });
     }

@@ -25,6 +25,7 @@ final class InMemoryRepository implements PullRequestRepository {
     final List<String> deletedBranches = new ArrayList<>();
 
     boolean inspected = true;
+    Instant landingTime = Instant.MAX;
 
     @Override
     public List<String> listUnshownPaths(ChangeId id, List<String> targetTips) {
@@ -35,7 +36,12 @@ final class InMemoryRepository implements PullRequestRepository {
 
     @Override
     public List<String> listUnshownPaths(ChangeId id, Instant time) {
-        return unshownPathsByTip.get("main");
+        return time.isAfter(Instant.EPOCH) ? List.of() : unshownPathsByTip.get("main");
+    }
+
+    @Override
+    public boolean hasLandedBefore(ChangeId id, Instant time) {
+        return landingTime.isBefore(time);
     }
 
     @Override

@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -406,6 +407,71 @@ class ReconcilerTest {
         pullRequest.history = new PullRequest.HeadHistory(2, 2, Long.MAX_VALUE);
         assertThat(review.findBlockedChanges(List.of(FIRST))).containsExactly(FIRST);
         assertThat(queue.entriesById.get(FIRST).isWithdrawn()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, false, false", "4, true, true", "6, false, true"})
+    void recordOfThePushedCommitsProvesWhatTheMainlineHad(
+            long pushTime, boolean listsOtherCommit, boolean expectedBlocked) {
+        InMemoryCodeHost.State child = approveChild("main");
+        child.history = new PullRequest.HeadHistory(
+                0,
+                1,
+                Long.MAX_VALUE,
+                new TreeMap<>(Map.of(pushTime, child.headCommit)),
+                listsOtherCommit ? Set.of("other", child.headCommit) : Set.of(child.headCommit));
+        queue.repository.unshownPathsByTip.put("main", "users.py");
+        reconcileAfterFailover(2);
+        assertThat(review.findBlockedChanges(List.of(CHILD)).contains(CHILD)).isEqualTo(expectedBlocked);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"branch-1, false", "renamed, true"})
+    void approvalCountsOnlyAgainstTheCurrentNameOfTheParent(String baseBranch, boolean expectedQueued) {
+        pullRequest.headBranch = "renamed";
+        approveChild(baseBranch).base = new PullRequest.BaseBranch(baseBranch, pullRequest.headCommit, false);
+        reconcileAfterFailover(2);
+        assertThat(queue.containsChange(CHILD)).isEqualTo(expectedQueued);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, true", "11, false"})
+    void childMustHaveLeftItsBaseBeforeTheParentWasClosed(long retargetTime, boolean expectedQueued) {
+        pullRequest.history = new PullRequest.HeadHistory(0, 1, 10);
+        approveChild("branch-1").history = new PullRequest.HeadHistory(0, retargetTime, Long.MAX_VALUE);
+        reconcileAfterFailover(2);
+        assertThat(queue.containsChange(CHILD)).isEqualTo(expectedQueued);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, true", "1, false"})
+    void approvalIsVoidIfAnotherChangeHasSinceLandedFromABranchOfThatName(long landingTimeS, boolean expectedQueued) {
+        queue.resolveChange(FIRST, LANDED);
+        queue.repository.landingTime = Instant.ofEpochSecond(landingTimeS);
+        InMemoryCodeHost.State renamed = new InMemoryCodeHost.State();
+        renamed.headBranch = "branch-1";
+        host.statesByNumber.put(3L, renamed);
+        reconcileAfterFailover(3);
+        approveChild("branch-1");
+
+        Reconciler reconciler = new Reconciler(host, queue, CONFIG);
+        reconciler.recordFinalEntry(queue.entriesById.get(FIRST));
+        reconciler.reconcilePullRequest(2, host.readPullRequests(List.of(2L)).get(2L));
+        assertThat(queue.containsChange(CHILD)).isEqualTo(expectedQueued);
+    }
+
+    @Test
+    void childIsWithdrawnIfItsBaseBecomesProtected() {
+        openChild(false).base = new PullRequest.BaseBranch("branch-1", pullRequest.headCommit, true);
+        queue.resolveChange(FIRST, LANDED);
+        assertChildIsWithdrawn();
+    }
+
+    @Test
+    void childWaitsIfItsRetargetingHadNoEffect() {
+        openChild(false).ignoresRetargeting = true;
+        queue.resolveChange(FIRST, LANDED);
+        assertThat(review.findBlockedChanges(List.of(CHILD))).containsExactly(CHILD);
     }
 
     @Test

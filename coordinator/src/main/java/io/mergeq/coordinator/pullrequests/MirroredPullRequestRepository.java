@@ -64,12 +64,15 @@ public final class MirroredPullRequestRepository implements PullRequestRepositor
                 mirror.fetchMainline();
             }
             fetchedMainline = commit;
-            return diffs.listUnshownPaths(fetchChange(id), time, landed -> hasLandedBefore(landed, time));
+            String knownTip =
+                    new RecordedTips(service.getHistory()).findTipAt(time).orElse(commit);
+            return diffs.listUnshownPaths(fetchChange(id), time, knownTip, landed -> hasLandedBefore(landed, time));
         });
     }
 
     /** An unknown change belongs to an earlier cluster. */
-    private boolean hasLandedBefore(ChangeId id, Instant time) {
+    @Override
+    public boolean hasLandedBefore(ChangeId id, Instant time) {
         if (service.readState(queue -> queue.findUndecidedChange(id) != null).join()) {
             return false;
         }

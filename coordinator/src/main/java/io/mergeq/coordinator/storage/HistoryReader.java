@@ -46,6 +46,21 @@ public interface HistoryReader extends SequenceIndex {
     /** Returns the sequence of the latest event, or 0 if there is no event. */
     long getLastEventSequence();
 
+    /** Returns the sequence before the first retained event that is later than {@code timeMs}. */
+    default long findLastSequence(long timeMs) throws CursorExpiredException {
+        long low = getFirstEventSequence() - 1;
+        long high = getLastEventSequence();
+        while (low < high) {
+            long middle = (low + high) / 2;
+            if (readEvents(middle, 1).get(0).timeMs() <= timeMs) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
     /** Lists the uses of operator controls, newest first, from {@code cursor} or else from the newest. */
     Page<LoggedEvent> listControlEvents(@Nullable Long cursor, int limit);
 

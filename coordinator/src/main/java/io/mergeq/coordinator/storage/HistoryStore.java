@@ -175,26 +175,9 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
             store.putRows(List.of(
                     Map.entry(EVENT_CURSORS_KEY, eventCursors.encodeRow()),
                     Map.entry(COMMITTED_SEQUENCES_KEY, eventCursors.encodeCommittedRow())));
-        }
-    }
-
-    /** Returns the sequence before the first retained event that is later than {@code timeMs}. */
-    private long findLastSequence(long timeMs) {
-        long low = getFirstEventSequence() - 1;
-        long high = getLastEventSequence();
-        try {
-            while (low < high) {
-                long middle = (low + high) / 2;
-                if (readEvents(middle, 1).get(0).timeMs() <= timeMs) {
-                    low = middle + 1;
-                } else {
-                    high = middle;
-                }
-            }
         } catch (CursorExpiredException e) {
             throw new IllegalStateException("only the appending thread expires events", e);
         }
-        return low;
     }
 
     void appendEvents(Transition transition) {

@@ -134,8 +134,27 @@ class GiteaHostIT {
         assertThat(deployment.listMainlineFiles()).contains("m0/emptying.txt").doesNotContain("m0/unseen");
     }
 
+    /** An expected failure: see journal/bug-pulls-k5-empty-approval-lands.md. */
     @Test
     @Order(4)
+    void approvalOfAnEmptyDiffStillLandsIfItsWebhookIsLostToo() throws IOException {
+        deployment.getWebhooks().setMode(WebhookProxy.Mode.DISCONNECTED);
+        TestPullRequest parent = openPullRequest("unrecorded");
+        TestPullRequest child = parent.openChild(Map.of("m0/unreviewed", "text"));
+        String parentCommit = parent.getCommit();
+        server.setHooksEnabled(false, "post-receive");
+        parent.forcePush(child.getCommit());
+        child.submitReview(true);
+        parent.forcePush(parentCommit);
+        server.setHooksEnabled(true, "post-receive");
+
+        parent.enterQueue().expectMerged();
+        child.expectBase("main").setCheck(true).setLabel(true).expectQueued().expectMerged();
+        deployment.getWebhooks().setMode(WebhookProxy.Mode.RELIABLE);
+    }
+
+    @Test
+    @Order(5)
     void deletedPullRequestIsCancelledButADeletedRepositoryIsAnOutage() {
         deployment.getClient().getControls().pauseLanding("test");
         TestPullRequest deleted = openPullRequest("deleted").enterQueue();

@@ -1,0 +1,40 @@
+package io.mergeq.coordinator.pullrequests;
+
+import io.mergeq.codehost.CodeHostException;
+import io.mergeq.coordinator.storage.CursorExpiredException;
+import io.mergeq.coordinator.storage.HistoryReader;
+import io.mergeq.coordinator.storage.LoggedEvent;
+import io.mergeq.core.event.MainlineEvent;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Finds the mainline's former tips in the event log. The queue records a push only after it has happened. */
+record RecordedTips(HistoryReader history) {
+    private static final int PAGE_SIZE = 256;
+
+    /** Returns the tip from which the first move after {@code time} started, or empty if the mainline has not moved since. */
+    Optional<String> findTipAt(Instant time) {
+        try {
+            long sequence = history.findLastSequence(time.toEpochMilli());
+            for (List<LoggedEvent> page = history.readEvents(sequence, PAGE_SIZE);
+                    !page.isEmpty();
+                    page = history.readEvents(sequence, PAGE_SIZE)) {
+                for (LoggedEvent logged : page) {
+                    if (logged.event() instanceof MainlineEvent.MainlineUpdated updated) {
+                        return Optional.of(Objects.requireNonNullElse(
+                                updated.update().oldCommit(), updated.update().commit()));
+                    }
+                    if (logged.event() instanceof MainlineEvent.LandingBegun begun) {
+                        return Optional.of(begun.intent().baseCommit());
+                    }
+                    sequence = logged.sequence();
+                }
+            }
+            return Optional.empty();
+        } catch (CursorExpiredException e) {
+            throw new CodeHostException("the events since " + time + " expired during the read");
+        }
+    }
+}
