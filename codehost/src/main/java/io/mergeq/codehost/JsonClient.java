@@ -81,7 +81,7 @@ public final class JsonClient {
 
     /** Reads the array at {@code path}, which has no pages. */
     public List<JsonNode> listElements(String path) {
-        return parseArray(sendRequest("GET", path, null), "");
+        return parseArray(requestArray(path), "");
     }
 
     /** Like {@link #getJson}, but returns empty for status 404. */
@@ -112,7 +112,7 @@ public final class JsonClient {
     public List<JsonNode> listPages(String path, int pageSize, String pointer) {
         List<JsonNode> elements = new ArrayList<>();
         for (long page = 1; ; page++) {
-            HttpResponse<String> response = sendRequest("GET", path + "&page=" + page, null);
+            HttpResponse<String> response = requestArray(path + "&page=" + page);
             List<JsonNode> array = parseArray(response, pointer);
             elements.addAll(array);
             // Gitea removes the elements that the caller may not see after it has selected a page.
@@ -132,6 +132,15 @@ public final class JsonClient {
     /** Suspends requests after a rate limit that only the body of a successful response reported. */
     public void recordRateLimit() {
         blockRequests(DEFAULT_RATE_LIMIT_DELAY_S);
+    }
+
+    /** An empty array lifts restrictions, and hosts have sent one wrongly. It counts only if repeated, or with a total of 0. */
+    private HttpResponse<String> requestArray(String path) {
+        HttpResponse<String> response = sendRequest("GET", path, null);
+        return Set.of("[]", "null").contains(response.body().strip())
+                        && findLongHeader(response, "X-Total-Count").orElse(-1L) != 0
+                ? sendRequest("GET", path, null)
+                : response;
     }
 
     private void blockRequests(long delayS) {

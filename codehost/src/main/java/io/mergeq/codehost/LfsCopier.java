@@ -40,9 +40,11 @@ public record LfsCopier(CodeHostConfig config, String credentials) {
     /** Copies from the head repository of {@code pull}, which is the REST API's object. Returns the reason if the host refuses. */
     public Optional<String> copyObjects(JsonNode pull, List<CommitFiles.LfsObject> objects) {
         String fork = pull.at("/head/repo/full_name").asText(config.repository());
+        // The repository may have been renamed, and these requests follow no redirect.
+        String target = pull.at("/base/repo/full_name").asText(config.repository());
         try {
             for (List<CommitFiles.LfsObject> batch : Lists.partition(objects, BATCH_SIZE)) {
-                for (CommitFiles.LfsObject object : listMissingObjects(batch)) {
+                for (CommitFiles.LfsObject object : listMissingObjects(target, batch)) {
                     JsonNode source = requestBatch(fork, "download", List.of(object))
                             .get(0)
                             .at("/actions/download");
@@ -50,9 +52,9 @@ public record LfsCopier(CodeHostConfig config, String credentials) {
                         return Optional.of(
                                 "its fork lacks the Git LFS object " + object.oid() + "; run git lfs push --all");
                     }
-                    copyObject(object, source);
+                    copyObject(target, object, source);
                 }
-                if (!listMissingObjects(batch).isEmpty()) {
+                if (!listMissingObjects(target, batch).isEmpty()) {
                     throw new CodeHostException("the repository lacks Git LFS objects after their upload");
                 }
             }
@@ -66,8 +68,8 @@ public record LfsCopier(CodeHostConfig config, String credentials) {
         }
     }
 
-    private List<CommitFiles.LfsObject> listMissingObjects(List<CommitFiles.LfsObject> objects) {
-        Set<String> presentIds = requestBatch(config.repository(), "download", objects).stream()
+    private List<CommitFiles.LfsObject> listMissingObjects(String target, List<CommitFiles.LfsObject> objects) {
+        Set<String> presentIds = requestBatch(target, "download", objects).stream()
                 .filter(object -> object.at("/actions/download").isObject())
                 .map(object -> object.path("oid").asText())
                 .collect(Collectors.toSet());
@@ -76,10 +78,9 @@ public record LfsCopier(CodeHostConfig config, String credentials) {
                 .toList();
     }
 
-    private void copyObject(CommitFiles.LfsObject object, JsonNode source) {
-        JsonNode actions = requestBatch(config.repository(), "upload", List.of(object))
-                .get(0)
-                .path("actions");
+    private void copyObject(String target, CommitFiles.LfsObject object, JsonNode source) {
+        JsonNode actions =
+                requestBatch(target, "upload", List.of(object)).get(0).path("actions");
         // A host that has the content for the fork may need no upload.
         if (!actions.has("upload")) {
             return;

@@ -59,6 +59,14 @@ class JsonClientTest {
                 .hasSize(3);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 2", "unknown, 2"})
+    void emptyArrayIsReadAgainUnlessItsTotalIsZero(String total, int expectedRequestCount) throws IOException {
+        assertThat(startServer(200, Map.of("X-Total-Count", total), "[]").listElements("/"))
+                .isEmpty();
+        assertThat(requestCount).hasValue(expectedRequestCount);
+    }
+
     @Test
     void pageOfAProxyIsAnError() throws IOException {
         JsonClient client = startServer(200, Map.of(), "<html>Sign in</html>");

@@ -41,8 +41,13 @@ final class GiteaMessages {
     String composeMessage(JsonNode pull, List<JsonNode> reviews, String defaultBranch) {
         String title = pull.path("title").asText().replaceAll("\\p{Cntrl}", " ");
         String description = pull.path("body").asText("").replace("\r\n", "\n").strip();
-        String reference = "#" + pull.path("number").asLong();
-        String headBranch = pull.at("/head/label").asText();
+        // There, "#7" names an issue of the external tracker.
+        boolean hasExternalTracker = pull.at("/base/repo/external_tracker").isObject();
+        String reference =
+                (hasExternalTracker ? "!" : "#") + pull.path("number").asLong();
+        // The API omits the topic of a push to refs/for/BRANCH.
+        String label = pull.at("/head/label").asText();
+        String headBranch = label.isEmpty() ? pull.at("/head/ref").asText() : label;
         String reviewedOn = "Reviewed-on: " + pull.path("html_url").asText();
         String reviewedBy = reviews.stream()
                 .filter(review -> review.path("official").asBoolean()
@@ -76,7 +81,7 @@ final class GiteaMessages {
                 Map.entry(
                         "ClosingIssues",
                         CLOSING_REFERENCE
-                                .matcher(description)
+                                .matcher(hasExternalTracker ? "" : description)
                                 .results()
                                 .map(match -> "close " + match.group(1))
                                 .distinct()

@@ -6,16 +6,13 @@ import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
 import io.mergeq.config.LandingConfig;
-import java.nio.file.FileSystems;
-import java.nio.file.Path;
-import java.nio.file.PathMatcher;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +41,8 @@ record GiteaRules(
             Pattern.compile("(branch|rule)_name|priority|(cre|upd)ated_at|enable_(force_)?push|.*(white|allow)list.*"
                     + "|enable_status_check|status_check_contexts|required_approvals|(dismiss|ignore)_stale_approvals|require_signed_commits|(un)?protected_file_patterns"
                     + "|block_(admin_merge_override|on_(rejected_reviews|official_review_requests|outdated_branch))");
+
+    private static final Pattern GLOB_TOKEN = Pattern.compile("\\*+|\\[[^]]*]|\\\\?.", Pattern.DOTALL);
 
     static GiteaRules readRules(GiteaApi api, LandingConfig landing) {
         JsonNode repository = api.repository.getJson("");
@@ -125,19 +124,31 @@ record GiteaRules(
 
     /** Parses a glob whose wildcards also match slashes. An invalid one matches only its own text. */
     static Predicate<String> parseGlob(String pattern) {
+        StringBuilder expression = new StringBuilder();
+        int depth = 0;
+        for (MatchResult match : GLOB_TOKEN.matcher(pattern).results().toList()) {
+            String token = match.group();
+            if (token.equals("{")) {
+                depth++;
+                expression.append("(?:");
+            } else if (depth > 0 && token.equals("}")) {
+                depth--;
+                expression.append(')');
+            } else {
+                expression.append(depth > 0 && token.equals(",") ? "|" : translateToken(token));
+            }
+        }
         try {
-            PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + encodeAsFileName(pattern));
-            return name -> matcher.matches(Path.of(encodeAsFileName(name)));
+            return Pattern.compile(expression.toString(), Pattern.DOTALL).asMatchPredicate();
         } catch (PatternSyntaxException e) {
             return pattern::equals;
         }
     }
 
-    /** Replaces slashes, and the characters that a path cannot hold in every locale. */
-    private static String encodeAsFileName(String text) {
-        return text.replace('/', '\u0001')
-                .chars()
-                .mapToObj(code -> code > 0 && code < 0x80 ? Character.toString(code) : "\u0002" + code + "\u0002")
-                .collect(Collectors.joining());
+    private static String translateToken(String token) {
+        if (token.startsWith("[")) {
+            return token.replaceAll("(?<!^)[\\[&]", "\\\\$0").replaceFirst("^\\[!", "[^");
+        }
+        return token.startsWith("*") ? ".*" : token.equals("?") ? "." : Pattern.quote(token.replaceFirst("^\\\\", ""));
     }
 }

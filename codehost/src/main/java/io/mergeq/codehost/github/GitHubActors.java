@@ -25,6 +25,8 @@ final class GitHubActors {
     private final Cache<String, Boolean> teamMemberships;
     private final Cache<String, JsonNode> appsBySlug =
             CacheBuilder.newBuilder().expireAfterWrite(APP_MAX_AGE).build();
+    private final Cache<Long, JsonNode> appIdsBySuite =
+            CacheBuilder.newBuilder().expireAfterAccess(APP_MAX_AGE).build();
 
     GitHubActors(GitHubApi api, Duration permissionMaxAge) {
         this.api = api;
@@ -51,6 +53,17 @@ final class GitHubActors {
                 slug,
                 () -> api.server
                         .findJson("/apps/" + JsonClient.encodeText(slug), /* absentStatus= */ 403)
+                        .orElse(MissingNode.getInstance()));
+    }
+
+    /** Returns the id of the App that owns a check suite, or a missing node. Unlike GraphQL, the REST API names a private App. */
+    JsonNode readSuiteAppId(long suiteId) {
+        return Caches.loadValue(
+                appIdsBySuite,
+                suiteId,
+                () -> api.repository
+                        .findJson("/check-suites/" + suiteId, /* absentStatus= */ 403)
+                        .map(suite -> suite.at("/app/id"))
                         .orElse(MissingNode.getInstance()));
     }
 

@@ -89,9 +89,12 @@ record GitHubChecks(GitHubApi api, GitHubActors actors) {
                 && check.at("/checkSuite/app/databaseId").asLong() == api.app.getAppId();
     }
 
+    static String getName(JsonNode check) {
+        return check.path("name").asText(check.path("context").asText());
+    }
+
     BranchRules.Check parseCheck(JsonNode check) {
-        return new BranchRules.Check(
-                check.path("name").asText(check.path("context").asText()), findAppId(check), parseState(check));
+        return new BranchRules.Check(getName(check), findAppId(check), parseState(check));
     }
 
     /** Parses the state of a commit status, or the conclusion of a check run, which is null until it completes. */
@@ -118,6 +121,9 @@ record GitHubChecks(GitHubApi api, GitHubActors actors) {
         }
         JsonNode id =
                 check.has("context") ? actors.readApp(creator).path("id") : check.at("/checkSuite/app/databaseId");
+        if (!id.isNumber() && check.at("/checkSuite/databaseId").isNumber()) {
+            id = actors.readSuiteAppId(check.at("/checkSuite/databaseId").asLong());
+        }
         return id.asLong(check.path("isRequired").asBoolean() ? BranchRules.Check.HIDDEN_APP_ID : 0);
     }
 }

@@ -2,6 +2,7 @@ package io.mergeq.codehost.github;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -170,7 +171,22 @@ public final class GitHubHost implements CodeHost {
     @Override
     public Optional<MergedPullRequest> findMergedPullRequest(String commit) {
         return MergedPullRequest.findByCommit(
-                api.listPages("/commits/" + commit + "/pulls").stream(), commit, api::listPages);
+                api.listPages("/commits/" + commit + "/pulls").stream().map(this::addMergeCommit),
+                commit,
+                api::listPages);
+    }
+
+    /** Version 2026-03-10 of the REST API has no {@code merge_commit_sha}. */
+    private JsonNode addMergeCommit(JsonNode pull) {
+        if (pull instanceof ObjectNode fields && !fields.has("merge_commit_sha")) {
+            String selection = "pullRequest(number: " + pull.path("number").asLong() + ") { mergeCommit { oid } }";
+            fields.put(
+                    "merge_commit_sha",
+                    api.queryRepository(selection, Map.of())
+                            .at("/pullRequest/mergeCommit/oid")
+                            .asText());
+        }
+        return pull;
     }
 
     @Override

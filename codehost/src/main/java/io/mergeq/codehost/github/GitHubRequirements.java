@@ -15,7 +15,9 @@ record GitHubRequirements(JsonNode pull, GitHubRules rules, GitHubChecks checks,
     PullRequest.Requirements createRequirements() {
         List<BranchRules.Check> results = Stream.concat(
                         GitHubChecks.listHeadChecks(pull).stream(), GitHubChecks.listTestMergeChecks(pull).stream())
-                .filter(check -> !checks.isOwnCheck(check))
+                .filter(check -> !checks.isOwnCheck(check)
+                        && rules.rules().requiredChecks().stream()
+                                .anyMatch(required -> required.name().equals(GitHubChecks.getName(check))))
                 .map(checks::parseCheck)
                 .toList();
         String headCommit = pull.path("headRefOid").asText();

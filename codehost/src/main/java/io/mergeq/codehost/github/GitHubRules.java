@@ -6,13 +6,17 @@ import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
 import io.mergeq.config.LandingConfig;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 
 /**
  * What the rulesets and the classic branch protection of a GitHub repository's default branch require together.
@@ -30,19 +34,15 @@ record GitHubRules(
         boolean needsExtraApproval,
         boolean needsResolvedThreads,
         List<String> unsupportedRules) {
+    private static final String CLASSIC_SELECTION = """
+            requiresApprovingReviews requiredApprovingReviewCount requiresCodeOwnerReviews requireLastPushApproval
+            requiresConversationResolution requiresStatusChecks requiredStatusCheckContexts
+            requiresDeployments requiresLinearHistory requiresCommitSignatures lockBranch restrictsPushes
+            bypassPullRequestAllowances(first: 100) { nodes { actor { ... on App { databaseId } } } }
+            pushAllowances(first: 100) { nodes { actor { ... on App { databaseId } } } }""";
     private static final String SELECTION = """
             mergeCommitAllowed squashMergeAllowed
-            defaultBranchRef {
-              name
-              rules(first: 100) { nodes { type } }
-              branchProtectionRule {
-                requiresApprovingReviews requiredApprovingReviewCount requiresCodeOwnerReviews requireLastPushApproval
-                requiresConversationResolution requiresStatusChecks requiredStatusCheckContexts
-                requiresDeployments requiresLinearHistory requiresCommitSignatures lockBranch restrictsPushes
-                bypassPullRequestAllowances(first: 100) { nodes { actor { ... on App { databaseId } } } }
-                pushAllowances(first: 100) { nodes { actor { ... on App { databaseId } } } }
-              }
-            }""";
+            defaultBranchRef { name rules(first: 100) { nodes { type } } branchProtectionRule { %s } }""".formatted(CLASSIC_SELECTION);
 
     /** A landing cannot violate these rules. The App's bypass of {@code update} is what permits its pushes. */
     private static final Set<String> SATISFIED_TYPES = Set.of(
@@ -101,6 +101,33 @@ record GitHubRules(
                 approvalCount > 0 && isEnabled.test("", "require_extra_approval_for_unattributed_changes"),
                 isEnabled.test("requiresConversationResolution", "required_review_thread_resolution"),
                 unsupported);
+    }
+
+    /** Names the parts of a classic branch protection that refuse the App's pushes to the fence, which need not exist yet. */
+    static List<String> listFenceRestrictions(GitHubApi api, LandingConfig landing) {
+        JsonNode protections = api.queryRepository(
+                "branchProtectionRules(first: 100) { nodes { pattern " + CLASSIC_SELECTION + " } }", Map.of());
+        // A rule with the exact name takes precedence, and otherwise the oldest one.
+        return Json.streamElements(protections.at("/branchProtectionRules/nodes"))
+                .filter(rule -> matchesFence(rule.path("pattern").asText()))
+                .min(Comparator.comparing(rule -> !rule.path("pattern").asText().equals(LandingConfig.FENCE_BRANCH)))
+                .stream()
+                .flatMap(rule -> listUnsupportedClassicRules(rule, api.app.getAppId(), landing).stream()
+                        .map(name -> name + " (its pattern "
+                                + rule.path("pattern").asText() + " covers branch " + LandingConfig.FENCE_BRANCH + ")"))
+                .toList();
+    }
+
+    /** In GitHub's patterns, two asterisks match directories only before a slash. */
+    private static boolean matchesFence(String pattern) {
+        try {
+            return FileSystems.getDefault()
+                    .getPathMatcher(
+                            "glob:" + pattern.replaceAll("\\*+(?!\\**/)", "*").replace("**/", "{,**/}"))
+                    .matches(Path.of(LandingConfig.FENCE_BRANCH));
+        } catch (PatternSyntaxException e) {
+            return false;
+        }
     }
 
     /** An incomplete list would lift rules, so it is compared with the types that GraphQL reports in {@code connection}. */

@@ -55,6 +55,8 @@ record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, 
         }
         SetupRequirement.requireRemoval(GitHubRules.readRules(api, landing).unsupportedRules())
                 .forEach(requirements::add);
+        SetupRequirement.requireRemoval(GitHubRules.listFenceRestrictions(api, landing))
+                .forEach(requirements::add);
         webhookUrls.stream().findFirst().map(this::requireWebhook).ifPresent(requirements::add);
         return requirements;
     }

@@ -22,6 +22,11 @@ class GiteaRulesTest {
                 "ci | ci/lint | false",
                 "a.b | axb | false",
                 "[ | [ | true",
+                "ci/{a,{b,c}?} | ci/c1 | true",
+                "ci/[!a-c] | ci/b | false",
+                "a\\* | ab | false",
+                "t?st | t\u00e9st | true",
+                "[\u6d4b\u8bd5] | \u8bd5 | true",
                 "\u6d4b* | \u6d4b\u8bd5 | true"
             })
     void patternsMatchStatusNames(String pattern, String name, boolean expected) {

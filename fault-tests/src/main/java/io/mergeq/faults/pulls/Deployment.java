@@ -62,6 +62,12 @@ final class Deployment implements Closeable {
     }
 
     Deployment(Path root, TestHost host, TestRepository repository, Settings settings) throws IOException {
+        this(root, host, repository, host.getCloneUrl(), settings);
+    }
+
+    /** The cluster reaches {@code host} at {@code repositoryUrl}, which may be that of a proxy. */
+    Deployment(Path root, TestHost host, TestRepository repository, String repositoryUrl, Settings settings)
+            throws IOException {
         this.repository = repository;
         this.root = root;
         this.host = resources.register(host);
@@ -77,7 +83,7 @@ final class Deployment implements Closeable {
                     List.of(
                             "cluster",
                             "up",
-                            "--repository=" + host.getCloneUrl(),
+                            "--repository=" + repositoryUrl,
                             "--build-command=" + buildCommand,
                             "--budget=" + settings.budget()),
                     settings.clusterArguments(),

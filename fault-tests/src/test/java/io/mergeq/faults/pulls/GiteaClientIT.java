@@ -94,6 +94,21 @@ class GiteaClientIT extends AbstractResponseFaultIT {
     }
 
     @Test
+    void messageRefersToThePullRequestDespiteAnExternalTracker() throws IOException {
+        long number = openPullRequest("tracked", true);
+        gitea.sendAsAdministrator(
+                "PATCH",
+                "",
+                Map.of(
+                        "has_issues",
+                        true,
+                        "external_tracker",
+                        Map.of("external_tracker_url", "https://tracker.example.test/")));
+        assertThat(readPullRequest(createClient(), number).commitMessage().get())
+                .contains("(!" + number + ")");
+    }
+
+    @Test
     void pullRequestStopsQualifyingAsSoonAsItsBranchIsDeleted() throws IOException {
         long number = openPullRequest("removed", true);
         // Without this hook, Gitea never closes the pull request.

@@ -60,27 +60,18 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                 "updateRefs",
                 (GraphQlEndpoint.Field) this::deleteRef,
                 "repository",
-                Map.of(
-                        "id",
-                        "R_1",
-                        "defaultBranchRef",
-                        Objects.requireNonNull(createRef("main")),
-                        "ref",
-                        ref,
-                        "mergeCommitAllowed",
-                        true,
-                        "squashMergeAllowed",
-                        true,
-                        "deleteBranchOnMerge",
-                        model.settings.deletesBranches,
-                        "pullRequest",
-                        pullRequest,
-                        "pullRequests",
-                        pullRequests,
-                        "collaborators",
-                        collaborators,
-                        "refs",
-                        refs));
+                Map.ofEntries(
+                        Map.entry("id", "R_1"),
+                        Map.entry("defaultBranchRef", Objects.requireNonNull(createRef("main"))),
+                        Map.entry("ref", ref),
+                        Map.entry("branchProtectionRules", listClassicProtections()),
+                        Map.entry("mergeCommitAllowed", true),
+                        Map.entry("squashMergeAllowed", true),
+                        Map.entry("deleteBranchOnMerge", model.settings.deletesBranches),
+                        Map.entry("pullRequest", pullRequest),
+                        Map.entry("pullRequests", pullRequests),
+                        Map.entry("collaborators", collaborators),
+                        Map.entry("refs", refs)));
     }
 
     /** Applies the one deletion in the arguments of {@code updateRefs}, or returns null if the ref has another value. */
@@ -148,6 +139,9 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                             "statusCheckRollup",
                             createRollup(pull.getTestMergeCommit())));
         }
+        if (pull.mergeCommit != null) {
+            fields.put("mergeCommit", Map.of("oid", pull.mergeCommit));
+        }
         if (!pull.open) {
             fields.put("closedAt", pull.closedAt);
         }
@@ -186,14 +180,25 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                         .filter(pull -> pull.open && !pull.fromFork && pull.headBranch.equals(branch))
                         .map(pull -> Map.of("number", pull.number))
                         .toList()));
-        if (branch.equals("main") && !model.settings.classicProtection.isEmpty()) {
-            Map<String, Object> protection = new HashMap<>(
-                    Map.of("id", "BPR_1", "bypassPullRequestAllowances", List.of(), "pushAllowances", List.of()));
-            CLASSIC_FLAGS.forEach(flag -> protection.put(flag, false));
-            protection.putAll(model.settings.classicProtection);
-            fields.put("branchProtectionRule", protection);
+        if (branch.equals(model.settings.classicPattern)) {
+            listClassicProtections().forEach(protection -> fields.put("branchProtectionRule", protection));
         }
         return tip.isEmpty() ? null : fields;
+    }
+
+    private List<Map<String, Object>> listClassicProtections() {
+        Map<String, Object> protection = new HashMap<>(Map.of(
+                "id",
+                "BPR_1",
+                "pattern",
+                model.settings.classicPattern,
+                "bypassPullRequestAllowances",
+                List.of(),
+                "pushAllowances",
+                List.of()));
+        CLASSIC_FLAGS.forEach(flag -> protection.put(flag, false));
+        protection.putAll(model.settings.classicProtection);
+        return model.settings.classicProtection.isEmpty() ? List.of() : List.of(protection);
     }
 
     private Map<String, Object> createRollup(String commit) {
@@ -221,11 +226,12 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                 "detailsUrl",
                 stored.path("details_url").asText(),
                 "isRequired",
-                (GraphQlEndpoint.Field) arguments -> run.appId() == RepositoryModel.CI_APP_ID
-                        && stored.path("name").asText().equals(TestHost.REQUIRED_CHECK)
-                        && model.getPull((Integer) Objects.requireNonNull(arguments.get("pullRequestNumber")))
-                                .baseBranch
-                                .equals("main"),
+                (GraphQlEndpoint.Field)
+                        arguments -> (run.appId() == RepositoryModel.CI_APP_ID || model.settings.requiresChecksByName)
+                                && stored.path("name").asText().equals(TestHost.REQUIRED_CHECK)
+                                && model.getPull((Integer) Objects.requireNonNull(arguments.get("pullRequestNumber")))
+                                        .baseBranch
+                                        .equals("main"),
                 "checkSuite",
                 createCheckSuite(run)));
         Map.of("startedAt", "started_at", "completedAt", "completed_at").forEach((name, storedName) -> {
@@ -243,7 +249,7 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
     private Map<String, Object> createCheckSuite(RepositoryModel.CheckRun run) {
         Map<String, Object> suite = new HashMap<>(Map.of(
                 "databaseId",
-                run.fields().path("suite_id").asInt(run.appId()),
+                run.getSuiteId(),
                 "app",
                 model.settings.isVisibleApp(run.appId())
                         ? Map.of("databaseId", run.appId())

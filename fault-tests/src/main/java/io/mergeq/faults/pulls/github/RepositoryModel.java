@@ -76,7 +76,11 @@ final class RepositoryModel {
     }
 
     /** A check run. {@code fields} are those of the requests that created and updated it. */
-    record CheckRun(int id, int appId, ObjectNode fields) {}
+    record CheckRun(int id, int appId, ObjectNode fields) {
+        int getSuiteId() {
+            return fields.path("suite_id").asInt(appId);
+        }
+    }
 
     final Path gitDirectory;
     final Path forkDirectory;
@@ -150,6 +154,14 @@ final class RepositoryModel {
     /** Returns all check runs of {@code commit}, oldest first. Like GitHub's rollup, it includes those that were replaced. */
     List<CheckRun> getCheckRuns(String commit) {
         return checkRunsByCommit.get(commit);
+    }
+
+    int findSuiteApp(int suiteId) {
+        return checkRuns.stream()
+                .filter(run -> run.getSuiteId() == suiteId)
+                .findFirst()
+                .orElseThrow()
+                .appId();
     }
 
     int createCheckRun(int appId, JsonNode fields) {

@@ -71,10 +71,12 @@ record RestOperations(RepositoryModel model, String installationToken, boolean i
                 model.pulls.stream()
                         .filter(pull -> pull.headCommit.equals(parameter.apply("commit_sha"))
                                 || parameter.apply("commit_sha").equals(pull.mergeCommit))
-                        .map(pull -> Map.of(
-                                "number", pull.number,
-                                "title", pull.title,
-                                "merge_commit_sha", Strings.nullToEmpty(pull.mergeCommit)))
+                        .map(pull -> model.settings.omitsMergeCommit
+                                ? Map.of("number", pull.number, "title", pull.title)
+                                : Map.of(
+                                        "number", pull.number,
+                                        "title", pull.title,
+                                        "merge_commit_sha", Strings.nullToEmpty(pull.mergeCommit)))
                         .toList();
             case "pulls/list-commits" ->
                 List.of(Map.of(
@@ -135,6 +137,8 @@ record RestOperations(RepositoryModel model, String installationToken, boolean i
             }
             case "git/delete-ref" ->
                 Programs.runGit(model.gitDirectory, "update-ref", "-d", "refs/" + parameter.apply("ref"));
+            case "checks/get-suite" ->
+                Map.of("app", Map.of("id", model.findSuiteApp(Integer.parseInt(parameter.apply("check_suite_id")))));
             case "checks/create" -> Map.of("id", model.createCheckRun(RepositoryModel.APP_ID, body));
             case "checks/update" ->
                 Map.of("id", model.updateCheckRun(Integer.parseInt(parameter.apply("check_run_id")), body));

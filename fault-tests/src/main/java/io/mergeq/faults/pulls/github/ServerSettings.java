@@ -23,6 +23,15 @@ final class ServerSettings {
     /** Whether the REST API wrongly lists no rules. */
     boolean omitsRules;
 
+    /** Whether the REST API lacks {@code merge_commit_sha}, as its version 2026-03-10 does. */
+    boolean omitsMergeCommit;
+
+    /** Whether {@code isRequired} ignores the App of a check. GitHub does not document which it does. */
+    boolean requiresChecksByName;
+
+    /** The branches to which {@link #classicProtection} applies. */
+    String classicPattern = "main";
+
     boolean deletesBranches;
     String repositoryName = "monorepo";
 

@@ -178,8 +178,10 @@ class GitHubClientIT {
         assertThat(findUnmetRequirement()).contains("a review thread is unresolved");
     }
 
-    @Test
-    void checkOfAPrivateAppCountsOnlyIfItIsTheRequiredOne() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checkOfAPrivateAppCountsOnlyIfItIsTheRequiredOne(boolean requiresChecksByName) {
+        server.editModel(model -> model.settings.requiresChecksByName = requiresChecksByName);
         server.editModel(model -> model.settings.publicApps.clear());
         addCheckRun(RepositoryModel.CI_APP_ID + 1, "success");
         assertThat(findUnmetRequirement()).contains("required check ci/lint has not started");
@@ -298,6 +300,10 @@ class GitHubClientIT {
 
         assertThat(merged.number()).isEqualTo(number);
         assertThat(merged.commitSubjects().get()).containsExactly("Title");
+        assertThat(client.findMergedPullRequest(commit)).isEmpty();
+
+        server.editModel(model -> model.settings.omitsMergeCommit = true);
+        assertThat(client.findMergedPullRequest(mergeCommit)).isPresent();
         assertThat(client.findMergedPullRequest(commit)).isEmpty();
     }
 
@@ -462,6 +468,18 @@ class GitHubClientIT {
         IntStream.range(0, 500).forEach(index -> client.addCommentOnce(number, "first", "text"));
         client.addCommentOnce(number, "second", "text");
         assertThat(server.readPullRequest(number).comments()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'*', false", "'**', false", "release/*, false", "*/*, true", "**/*, true", "mergeq/**/*, true"})
+    void connectNamesAClassicPatternThatRestrictsTheFence(String pattern, boolean expectedNamed) {
+        server.editModel(model -> {
+            model.settings.classicPattern = pattern;
+            model.settings.classicProtection.put("restrictsPushes", true);
+        });
+        assertThat(evaluateSetup(false).stream()
+                        .anyMatch(result -> result.requirement().contains("covers branch mergeq/fence")))
+                .isEqualTo(expectedNamed);
     }
 
     @Test
