@@ -20,6 +20,7 @@ from recipe import find_reachable, print_graph
 GLOBAL_RULE_CLASSES = {"toolchain", "platform"}
 REPOSITORY_FILES = ("WORKSPACE", "WORKSPACE.bazel", "WORKSPACE.bzlmod", "MODULE.bazel")
 MAIN_LABEL = re.compile(r"(?<![\w/:])@{0,2}//([\w./+-]*)(?::([\w./+-]+))?")
+BUILTIN_LABEL = re.compile(r"@@?bazel_tools//")
 RC_IMPORT = re.compile(r"^\s*(?:try-)?import\s+(?:%workspace%/)?(\S+)", re.MULTILINE)
 # An input that Bazel cannot load may depend on any rule, so this target does.
 UNKNOWN_INPUT = "unknown-input"
@@ -53,6 +54,12 @@ def list_explicit_inputs(element: ElementTree.Element) -> set[str]:
     """Returns the inputs that a BUILD file names. A toolchain's implementation is no `rule-input`."""
     inputs = list_attributes(element, "rule-input", "name") & list_attributes(element, ".//label", "value")
     return inputs | list_attributes(element, "label[@name='toolchain']", "value")
+
+
+def list_external_inputs(element: ElementTree.Element) -> set[str]:
+    """Returns the inputs in other repositories, which may lead back to this one. Bazel's own implicit tools do not."""
+    implicit_inputs = {label for label in list_attributes(element, "rule-input", "name") if not BUILTIN_LABEL.match(label)}
+    return {label for label in list_explicit_inputs(element) | implicit_inputs if label.startswith("@")}
 
 
 def read_text(path: str) -> str:
@@ -119,12 +126,12 @@ def list_successors(label: str, nodes: dict[str, ElementTree.Element]) -> set[st
 def read_targets() -> list[dict[str, object]]:
     nodes = run_query("//...:*")
     rules = {label for label, node in nodes.items() if node.tag in ("rule", "package-group")}
-    external_inputs = {label for name in rules for label in list_explicit_inputs(nodes[name]) if label.startswith("@")}
+    external_inputs = {label for name in rules for label in list_external_inputs(nodes[name])}
     expression = "deps(set(" + " ".join(f'"{label}"' for label in sorted(external_inputs)) + "))"
     dependencies = run_query(expression, "--keep_going", "--noimplicit_deps") if external_inputs else {}
     external_nodes = {label: node for label, node in dependencies.items() if label.startswith("@")}
     global_paths = list_repository_inputs(external_nodes) | list_configured_paths()
-    configured_labels = list_configured_labels(nodes) & nodes.keys()
+    configured_labels = (list_configured_labels(nodes) | find_labels(map(read_text, REPOSITORY_FILES))) & nodes.keys()
     global_paths |= {convert_label_to_path(label) for label in configured_labels if nodes[label].tag == "source-file"}
     global_labels = configured_labels | {name for name in rules if nodes[name].get("class") in GLOBAL_RULE_CLASSES}
 

@@ -82,7 +82,16 @@ class BazelRecipeIT {
     void findsEdgesThatAreNoRuleInputs() throws Exception {
         TestRemote remote = createWorkspace();
         remote.pushToMainline(Map.ofEntries(
-                Map.entry("WORKSPACE", "local_repository(name = 'vendor', path = 'vendor')\n"),
+                Map.entry("WORKSPACE", "local_repository(name = 'vendor', path = 'vendor')\nTOOL = '@//named'\n"),
+                Map.entry("named/BUILD", formatRule("named", "")),
+                Map.entry("named/a.txt", ""),
+                Map.entry("hidden/BUILD", formatRule("hidden", "")),
+                Map.entry("hidden/a.txt", ""),
+                Map.entry("vendor/tool/BUILD", formatRule("tool", "'@//hidden'")),
+                Map.entry("implicit/BUILD", "load(':a.bzl', 'check')\ncheck(name = 'a')\n"),
+                Map.entry(
+                        "implicit/a.bzl",
+                        "check = rule(lambda ctx: None, attrs = {'_tool': attr.label(default = '@vendor//tool')})\n"),
                 Map.entry(".bazelrc", BAZELRC + "build --//flags:flag=//configured --aspects=//lint:a.bzl%lint\n"),
                 Map.entry("lint/BUILD", formatRule("tool", "")),
                 Map.entry("configured/a.txt", ""),
@@ -106,6 +115,8 @@ class BazelRecipeIT {
                 "configured/a.txt", "//app:app",
                 "compiler/a.txt", "//app:app",
                 "lint/a.txt", "//app:app",
+                "named/a.txt", "//app:app",
+                "hidden/a.txt", "//implicit:a",
                 "teams/BUILD", "//private:a");
         GraphUnion graph = readGraph();
         expectedTargets.forEach(
