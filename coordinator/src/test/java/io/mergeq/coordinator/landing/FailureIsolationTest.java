@@ -214,6 +214,20 @@ class FailureIsolationTest {
     }
 
     @Test
+    void failsNothingWhileAHookCannotScanAnyFile() throws IOException {
+        queue.remote.installHook(
+                "update",
+                "[ $1 != refs/heads/main ] || git diff --quiet $2 $3 || { echo 'scanner: connection refused'; exit 1; }");
+        submitPassedChanges();
+        runSteps(20);
+        assertThat(queue.getView().getPendingChanges()).hasSize(3);
+
+        queue.remote.installHook("update", "");
+        queue.runLander();
+        assertThat(queue.remote.listLandedChangeIds()).containsExactlyInAnyOrder("before", "bad", "after");
+    }
+
+    @Test
     void usesADependentAsTheProbeIfTheHookDeclinesTheGeneratedOnes() throws IOException {
         queue.remote.installHook("update", """
                 [ $1 = refs/heads/main ] || exit 0

@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
  * Finds out whether the remote declined a landing for its commits, or declines every update of the branch. Only a probe that it
  * accepts shows the former, because a hook may use any words for either.
  *
- * <p>It pushes a probe commit that repeats the author and message of the tip. The probe changes nothing or, if a hook declines
- * that, adds one empty file. The same atomic push creates two refs that cannot both exist, so the remote runs its hooks and then
+ * <p>It pushes a probe commit that repeats the author and message of the tip. The probe adds one small file or, if a hook declines
+ * that in other words, changes nothing. The same atomic push creates two refs that cannot both exist, so the remote runs its hooks and then
  * updates nothing.
  */
 public final class HookCheck {
@@ -44,18 +44,22 @@ public final class HookCheck {
     /** Returns what probes show about the cause of {@code refusal}. */
     IntentOutcome.Kind classifyRefusal(LandingIntent intent, String branchRef, PushRefusal refusal)
             throws GitException {
-        for (boolean addsFile : List.of(false, true)) {
-            String probe = writeProbe(intent.baseCommit(), intent.commitTimeS(), addsFile);
-            if (isAccepted(runHooks(probe, branchRef), refusal)) {
-                if ((refusal.isDeclinedByHook()
-                                && !namesGeneralCause(refusal, intent.baseCommit() + ".." + intent.getTipCommit()))
-                        || followsCommits(intent, branchRef, refusal, probe)) {
-                    return IntentOutcome.Kind.DECLINED;
-                }
-                return refusal.isDeclinedByHook() ? IntentOutcome.Kind.REMOTE_ERROR : IntentOutcome.Kind.INCONCLUSIVE;
-            }
+        String probe = writeProbe(intent.baseCommit(), intent.commitTimeS(), /* addsFile= */ true);
+        PushRefusal probeResult = runHooks(probe, branchRef);
+        // A hook that cannot examine any file, because its scanner is down, would still accept an empty commit.
+        if (!isAccepted(probeResult, refusal) && !isSameRefusal(probeResult, refusal)) {
+            probe = writeProbe(intent.baseCommit(), intent.commitTimeS(), /* addsFile= */ false);
+            probeResult = runHooks(probe, branchRef);
         }
-        return IntentOutcome.Kind.REMOTE_ERROR;
+        if (!isAccepted(probeResult, refusal)) {
+            return IntentOutcome.Kind.REMOTE_ERROR;
+        }
+        if ((refusal.isDeclinedByHook()
+                        && !namesGeneralCause(refusal, intent.baseCommit() + ".." + intent.getTipCommit()))
+                || followsCommits(intent, branchRef, refusal, probe)) {
+            return IntentOutcome.Kind.DECLINED;
+        }
+        return refusal.isDeclinedByHook() ? IntentOutcome.Kind.REMOTE_ERROR : IntentOutcome.Kind.INCONCLUSIVE;
     }
 
     /** Returns whether the remote always declines the commits of {@code intent}, and always accepts one of {@code probes}. */
@@ -100,7 +104,8 @@ public final class HookCheck {
 
     /** Quoted names are ASCII, so one that is not UTF-8 keeps its bytes. */
     private static String addProbeFile(Git git, String tree) throws GitException {
-        String blob = git.runWithInput("", "hash-object", "-w", "--stdin").getFirstLine();
+        String blob = git.runWithInput("A probe of the hooks.\n", "hash-object", "-w", "--stdin")
+                .getFirstLine();
         String entries =
                 git.runCommand("-c", "core.quotePath=true", "ls-tree", tree).output();
         return git.runWithInput(entries + "100644 blob " + blob + "\t" + PROBE_FILE + "\n", "mktree")
