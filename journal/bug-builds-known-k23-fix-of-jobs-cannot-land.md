@@ -10,8 +10,8 @@ push was to add would be skipped.
 Test: `JobFileTest.onlyARepairLandsWhileTheFileIsInvalid`.
 
 ## A valid job that can never pass
-Its repair was built with that job, and was held. Now, if a job fails for a change that edits only `jobs.yaml` and replaces that job, the worker runs the job without the change.
-If it fails there too, the new command decides. Such a change gains nothing by this, because on a healthy mainline it could replace the job anyway.
+Its repair was built with that job, and was held. Now, if a job fails for a change that edits only `jobs.yaml` and replaces that job, the worker runs the job without the change, as a check of the mainline.
+If it fails there twice, the new command decides. Such a change gains nothing by this, because on a healthy mainline it could replace the job anyway.
 
 | Rejected by reasoning | Problem |
 | --- | --- |
@@ -19,4 +19,5 @@ If it fails there too, the new command decides. Such a change gains nothing by t
 | Skip the run without the change | A job that guards `jobs.yaml` itself could be removed |
 | Let the lander require the repair's jobs while the mainline is broken | Other changes would get verdicts from jobs that may never land |
 
-Test: `JobRepairTest`. Cost: up to three commands in one such build. A job whose labels no worker has never runs, so its repair needs such a worker or a direct push.
+Test: `JobRepairTest`. A model, as reviewer, found that the first version kept `MERGEQ_CHANGE_ID` in that run, so a change could remove a job that examines changes.
+Cost: up to four commands in one such build. A worker on which only that job is broken also lets its repair pass. A job whose labels no worker has never runs, so its repair needs such a worker or a direct push.

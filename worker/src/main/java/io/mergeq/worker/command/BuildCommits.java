@@ -9,8 +9,13 @@ import java.util.List;
  * @param base {@code mainline} with the changes that the build assumes to land before its head. The command sees it as the
  *     mainline, because a serial queue would test the head against it
  * @param tip {@code base} with the head, if the build has one
+ * @param isCheck whether the head was left out, so that the command must run as in a check of the mainline
  */
-record BuildCommits(String mainline, String base, String tip) {
+record BuildCommits(String mainline, String base, String tip, boolean isCheck) {
+    BuildCommits(String mainline, String base, String tip) {
+        this(mainline, base, tip, false);
+    }
+
     static BuildCommits fromResult(String mainline, ApplyResult applied) {
         List<String> commits = applied.commits();
         return new BuildCommits(
@@ -18,6 +23,6 @@ record BuildCommits(String mainline, String base, String tip) {
     }
 
     BuildCommits withoutHead() {
-        return new BuildCommits(mainline, base, base);
+        return new BuildCommits(mainline, base, base, true);
     }
 }

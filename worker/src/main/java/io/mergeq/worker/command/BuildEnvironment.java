@@ -17,7 +17,9 @@ final class BuildEnvironment {
                 "MERGEQ_JOB",
                 request.job() == null ? "" : request.job().name(),
                 "MERGEQ_CHANGE_ID",
-                request.changes().isEmpty() ? "" : request.head().id().value(),
+                request.changes().isEmpty() || commits.isCheck()
+                        ? ""
+                        : request.head().id().value(),
                 "MERGEQ_COMMIT",
                 commits.tip(),
                 "MERGEQ_MAINLINE_COMMIT",

@@ -36,6 +36,9 @@ final class BuildRunner {
     /** Delays the cancellation of a build that needs a landing first, so that it is not funded again in a tight loop. */
     private static final Duration PENDING_SETTINGS_BACKOFF = Duration.ofSeconds(3);
 
+    /** One failure without a {@link JobRepair} may be a flake. */
+    private static final int REQUIRED_BASE_FAILURE_COUNT = 2;
+
     private static final long WORKSPACE_POLL_INTERVAL_MS = 100;
 
     /** {@code EX_TEMPFAIL} of {@code sysexits.h}. */
@@ -167,7 +170,7 @@ final class BuildRunner {
         BuildReport report = runCommand(build, commits, job == null ? config.command() : job.command());
         if (report.result() == BuildResult.PASSED) {
             workspace.retainCache(origins);
-        } else if (report.result() == BuildResult.FAILED && !report.message().startsWith(INVALID_TREE_PREFIX)) {
+        } else if (isCommandFailure(report)) {
             // The mirror's own runner would take an error message that quotes a path for damage.
             Git git = new Git(mirror.getDirectory());
             report = report.withHints(
@@ -185,15 +188,21 @@ final class BuildRunner {
             return Optional.empty();
         }
         build.log.writeNote("the change only edits the jobs, so job " + job.name() + " runs again without it");
-        BuildReport baseReport = runCommand(build, commits.withoutHead(), job.command());
-        if (baseReport.result() != BuildResult.FAILED) {
-            return Optional.of(baseReport).filter(report -> report.result() != BuildResult.PASSED);
+        for (int count = 0; count < REQUIRED_BASE_FAILURE_COUNT; count++) {
+            BuildReport baseReport = runCommand(build, commits.withoutHead(), job.command());
+            if (!isCommandFailure(baseReport)) {
+                return Optional.of(baseReport).filter(report -> report.result() != BuildResult.PASSED);
+            }
         }
         build.log.writeNote(
                 "job " + job.name() + " fails without the change too, so the change's version of it decides");
         Optional<String> command = repair.get().command();
         return Optional.of(
                 command.isEmpty() ? BuildReport.of(BuildResult.PASSED) : runCommand(build, commits, command.get()));
+    }
+
+    private static boolean isCommandFailure(BuildReport report) {
+        return report.result() == BuildResult.FAILED && !report.message().startsWith(INVALID_TREE_PREFIX);
     }
 
     private BuildReport runCommand(BuildContext build, BuildCommits commits, String command)
@@ -204,7 +213,7 @@ final class BuildRunner {
         try {
             Callable<Workspace> preparation = () -> {
                 workspace.releaseCache();
-                workspace.prepareCache(build.origins, request.kind() == BuildKind.MAINLINE_CHECK);
+                workspace.prepareCache(build.origins, request.kind() == BuildKind.MAINLINE_CHECK || commits.isCheck());
                 workspace.prepareBuild(commits, command, request.targets());
                 return workspace;
             };
@@ -213,7 +222,11 @@ final class BuildRunner {
             if (control.isStopRequested()) {
                 return createStopReport(control);
             } else if (error.isPresent()) {
-                return createReport(BuildResult.CANCELLED, "cannot fetch the tree's files: " + error.get());
+                // Repeated losses fail the change if checks of the mainline pass, so an unknown error cannot block the
+                // queue.
+                return createReport(
+                        CheckoutErrors.isTemporary(error.get()) ? BuildResult.CANCELLED : BuildResult.LOST,
+                        "cannot fetch the tree's files: " + error.get());
             }
             Map<String, String> environment = BuildEnvironment.createVariables(request, commits, workspace);
             return toReport(watchdog.runCommand(workspace, environment, control, build.log), workspace);

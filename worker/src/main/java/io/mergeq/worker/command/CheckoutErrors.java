@@ -11,13 +11,22 @@ final class CheckoutErrors {
 
     /** Git LFS prints an object's status from the server in brackets. The text beside it differs between servers. */
     private static final Pattern INVALID_TREE = Pattern.compile("error: invalid path|File name too long|"
-            + "Smudge error: .*(missing object|Object does not exist|\\[(404|410)])|"
+            + "Smudge error: .*(missing object|Object does not exist|Repository or object not found|expected OID|\\[(404|410)])|"
             + SubmoduleMirrors.INVALID_SUBMODULE);
 
     private static final Pattern REMOTE_ERROR =
             Pattern.compile("Smudge error: |" + SubmoduleMirrors.UNAVAILABLE_SUBMODULE);
 
+    private static final Pattern TEMPORARY_ERROR = Pattern.compile(
+            "(?i)\\b(408|429|5\\d\\d)\\b|server error|fatal error|rate limit|too many requests|connection|connect to|"
+                    + "unreachable|no route|timed? ?out|received nothing|too slow|temporar|hung up|\\bEOF\\b|empty reply|broken pipe");
+
     private CheckoutErrors() {}
+
+    /** Returns whether the {@code message} of an {@linkplain #isOutage outage} shows that its server is down or overloaded. */
+    static boolean isTemporary(String message) {
+        return TEMPORARY_ERROR.matcher(message).find();
+    }
 
     /** Returns whether no worker can check out the tree. */
     static boolean isInvalidTree(GitException error) {

@@ -295,7 +295,7 @@ class CheckoutContentTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"200, failed", "503, cancelled"})
+    @CsvSource({"200, failed", "404, failed", "403, lost", "503, cancelled"})
     void onlyAMissingLfsObjectFailsTheBuild(int batchStatus, String expectedResult) throws IOException {
         assumeTrue(
                 remote.getRemoteGit()

@@ -27,6 +27,7 @@ class JobRepairTest {
         "false, renamed, true, old, PASSED",
         "false, test, exit 2, old, FAILED",
         "false, test, true, edited, FAILED",
+        "test -z $MERGEQ_CHANGE_ID, renamed, true, old, FAILED",
         "git diff --quiet origin/main, test, true, old, FAILED"
     })
     void passesOnlyAPureRepairOfAJobThatFailsWithoutIt(
