@@ -4,7 +4,7 @@ A model, as tester, ended a command with `[ -f extra.sh ] && sh extra.sh`, and t
 
 **Cause.** The last statement's status is the command's, as in any shell.
 
-**Fix.** A condition that only tests for the file or program that the statement then runs is no assertion, because running it would fail anyway. It now passes at the end of a command too.
+**Fix.** A condition that only tests for the existence of the file that the statement then runs is no assertion, because running it would fail anyway. It now passes at the end of a command too.
 
 Passing every final condition was rejected: `[ ! -e defect ] && make` and `test -f output && echo ok` are assertions in release 0.4, and defects would land. Refusing them would stop
 working nodes at the upgrade. They keep the shell's meaning, and the manual says so. A command's only statement keeps it too, or a build that ran nothing would pass.

@@ -116,7 +116,8 @@ record Command(
     /** Returns whether it only looks something up, and discards the message that this is absent. */
     boolean isSilentLookup(String text) {
         boolean isLookup = isGrep()
-                || LOOKUPS.contains(getName())
+                || (LOOKUPS.contains(getName())
+                        && getArguments().stream().noneMatch(word -> word.matches("-(exec|ok)(dir)?|-delete")))
                 || Stream.of("describe", "rev-parse").anyMatch(argument -> startsWith("git", argument));
         return (isLookup && DISCARDED_ERRORS.matcher(text).region(start, end).find())
                 || (hasName("grep", "egrep", "fgrep")
@@ -124,13 +125,12 @@ record Command(
                                 .anyMatch(word -> word.matches("-[a-zA-Z]*s[a-zA-Z]*|--no-messages")));
     }
 
-    /** Returns the file or program whose existence is all that it tests. */
+    /** Returns the file whose existence is all that it tests. */
     Optional<String> findExistenceOperand() {
         List<String> arguments = getArguments();
-        boolean testsExistence = (hasName("test", "[")
-                        && arguments.size() == (hasName("[") ? 3 : 2)
-                        && arguments.get(0).matches("-[defx]"))
-                || (startsWith("command", "-v") && arguments.size() == 2);
+        boolean testsExistence = hasName("test", "[")
+                && arguments.size() == (hasName("[") ? 3 : 2)
+                && arguments.get(0).matches("-[ef]");
         return testsExistence ? Optional.of(arguments.get(1)) : Optional.empty();
     }
 

@@ -19,6 +19,7 @@ final class Prelude {
             };
             mergeq_accept_status() { local mq_status=$?; case $mq_status in "$1"|"${2-}"|"${3-}") ;; *) return "$mq_status";; esac; };
             mergeq_require_no_match() { while [ $# != 1 ]; do [ "$1" = 0 ] || return "$1"; shift; done; [ "$1" = 1 ] || [ "$1" = 2 ]; };
+            mergeq_search() { "$@" || case $? in 2) ! "$1" -q "${@:2}" </dev/null 2>/dev/null || return 0; return 2;; *) return;; esac; };
             mergeq_report_failure() {
               case $?:$mergeq_flags in 0:*|"${1-}":*) ;; 75:*e*) builtin kill -USR2 $$;; *e*) builtin kill -USR1 $$;; esac;
             };

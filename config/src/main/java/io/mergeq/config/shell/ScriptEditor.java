@@ -129,6 +129,14 @@ final class ScriptEditor {
 
     private void editPipeline(Pipeline pipeline, Context context) {
         Command last = pipeline.getLastCommand();
+        if (pipeline.negated()
+                && !context.isCondition
+                && last.hasName("grep", "egrep", "fgrep", "rg")
+                && Command.findNameIndex(last.words()) == 0) {
+            // Without -q, grep exits with status 2 for a missing file even if another file matches.
+            int offset = last.words().get(0).start();
+            wrapRange(offset, offset, "mergeq_search ", "");
+        }
         pipeline.commands().forEach(command -> editCommand(command, context));
         for (Command command : pipeline.commands()) {
             boolean isLast = command.start() == last.start();

@@ -112,7 +112,10 @@ class ShellScriptTest {
                 "! PATH=/nonexistent grep -q a /dev/null; true",
                 "true; test -f /nonexistent && echo /nonexistent",
                 "true; [ ! -e / ] && sh /dev/null",
-                "true; [ -x /bin/false ] && /bin/false && true",
+                "! grep root /etc/passwd /nonexistent",
+                ": $(find / -maxdepth 0 -exec false {} + 2>/dev/null)",
+                "true; command -v absent-program && absent-program",
+                "true; [ -f /bin/false ] && /bin/false && true",
                 "! cat /nonexistent | grep -q a; true"
             })
     void failsIfAnyLineFails(String command) throws Exception {
@@ -131,7 +134,7 @@ class ShellScriptTest {
                 "test -z \"$(ls /nonexistent 2>/dev/null)$(grep -s a /nonexistent)\"",
                 "if [ \"$(cat /nonexistent 2>/dev/null | tr a b)\" = b ]; then false; fi",
                 "true; [ -f absent.sh ] && sh ./absent.sh",
-                "true; command -v absent-program >/dev/null && absent-program && false",
+                "! grep a /nonexistent /dev/null",
                 "sleep 60 & kill -HUP $!",
                 "sleep 60 & echo $! | xargs kill",
                 "if true; then true & else false & fi; wait $!",
