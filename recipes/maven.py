@@ -93,7 +93,7 @@ def list_substituted_ids() -> set[str]:
     return {get_text(dependency, "{*}artifactId") for dependency in managed} & {
         get_text(project, "{*}artifactId")
         for project in projects
-        if get_organization(project) != own_organization and "${" not in "".join(get_organization(project))
+        if get_organization(project)[: len(own_organization)] != own_organization and "${" not in "".join(get_organization(project))
     }
 
 

@@ -61,6 +61,8 @@ def index_properties(lineage: dict[Path, ElementTree.Element]) -> dict[str, set[
     values |= {name: {f"{directories[0]}/{path}"} for name, path in OWN_SUBDIRECTORIES.items()}
     for depth, directory in enumerate(directories):
         values |= {f"{prefix}{'parent.' * depth}basedir": {directory} for prefix in ("", "project.", "pom.")}
+    artifact_id = next(iter(lineage.values())).findtext("{*}artifactId", "").strip()
+    values |= {f"{prefix}artifactId": {artifact_id} for prefix in ("", "project.", "pom.")}
     for name, value in itertools.chain.from_iterable(map(list_properties, lineage.values())):
         values.setdefault(name, set()).add(value)
     return values
@@ -86,6 +88,9 @@ def list_paths(word: str, directory: Path) -> Iterable[Path]:
         return [Path("." + word.rpartition(ROOT)[2])]
     if parent_path := re.match(r"(-\w)?((\./)*\.\./.*)", word):
         return [directory / parent_path[2]]
+    if word.startswith("//"):
+        # The rest of a URL with a host.
+        return []
     # The base may be another setting, or a property that a plugin defines. A wildcard would then match every module.
     literal_path = re.split(r"[*?$]", UNKNOWN_BASE.split(word)[-1])[0]
     return [base / literal_path for base in (directory, *directory.parents)] if "/" in word else []

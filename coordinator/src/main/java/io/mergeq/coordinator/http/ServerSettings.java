@@ -12,7 +12,6 @@ import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
-import org.eclipse.jetty.server.handler.EagerContentHandler;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
@@ -25,9 +24,6 @@ final class ServerSettings {
 
     /** Fits a percent-encoded target and author of the greatest length, and a cursor. */
     private static final int MAX_REQUEST_HEADER_BYTES = 64 << 10;
-
-    /** A request gets a thread and a permit only once this much of its body, or all of it, has arrived. */
-    private static final int MAX_PRELOADED_BODY_BYTES = 32 << 10;
 
     private ServerSettings() {}
 
@@ -42,9 +38,7 @@ final class ServerSettings {
         settings.jetty.threadPool = threadPool;
         settings.jetty.addConnector((server, http) -> createConnector(server, http, config));
         settings.jetty.modifyServer(server -> server.setErrorHandler(new ProtocolErrorHandler()));
-        settings.jetty.modifyServer(server ->
-                server.insertHandler(new EagerContentHandler(new EagerContentHandler.RetainedContentLoaderFactory(
-                        MAX_PRELOADED_BODY_BYTES, /* framingOverhead= */ -1, /* reject= */ false))));
+        settings.jetty.modifyServer(server -> server.insertHandler(new BodyPreloader()));
         settings.routes.exception(Exception.class, Responses::writeFailure);
         settings.routes.exception(HttpResponseException.class, Responses::writeFailure);
     }

@@ -8,6 +8,7 @@ import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.protocol.logs.LogChunk;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.http.HttpClient;
@@ -17,6 +18,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.handler.DefaultHandler;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +83,25 @@ class SlowClientTest {
                             .send(request, HttpResponse.BodyHandlers.ofString())
                             .body())
                     .contains("must be one JSON object");
+        }
+    }
+
+    @Test
+    void idleTimeoutEndsAStalledUpload() throws Exception {
+        Server jetty = new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        ServerConnector connector = jetty.getBean(ServerConnector.class);
+        connector.setIdleTimeout(200);
+        jetty.setHandler(new DefaultHandler());
+        jetty.insertHandler(new BodyPreloader());
+        jetty.start();
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), connector.getLocalPort())) {
+            socket.setSoTimeout(20_000);
+            socket.getOutputStream()
+                    .write("POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100\r\n\r\n{"
+                            .getBytes(StandardCharsets.UTF_8));
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+        } finally {
+            jetty.stop();
         }
     }
 

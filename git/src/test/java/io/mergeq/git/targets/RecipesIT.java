@@ -215,9 +215,9 @@ class RecipesIT {
         writePom(
                 ".",
                 "root",
-                "<url>https://example.com/</url><modules><module>libs/money</module><module>apps/app</module><module>apps/other</module></modules>"
+                "<url>https://example.com/${site}/libs/money/</url><modules><module>libs/money</module><module>apps/app</module><module>apps/other</module></modules>"
                         + "<properties><main.basedir>${project.basedir}/../..</main.basedir><loop>a/${loop}</loop></properties>"
-                        + "<build><includes>**/*.java</includes><output>${project.build.directory}/${name}</output></build>");
+                        + "<build><includes>**/*.java</includes><output>${project.build.directory}/${name}</output><report>../${project.artifactId}/a.xml</report></build>");
         writePom("libs/money", "money", parent);
         writePom("apps/other", "other", parent);
         writePom("apps/app", "app", parent + "<build><configuration>" + setting + "</configuration></build>");
