@@ -45,6 +45,16 @@ class SuspectHoldTest {
     }
 
     @Test
+    void doesNotWaitForALaterChangeThatMovesAhead() {
+        queue.applyCommand(createHold("suspect"));
+        queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("later"), true, "admin"));
+
+        queue.landChange("earlier");
+
+        assertThat(findHoldReason("suspect")).isNull();
+    }
+
+    @Test
     void returnsToTheTailOnceItsFormerDependenciesAreFinalAndNeedsNewBuilds() {
         queue.finishBuild(queue.fundPath("suspect"), BuildResult.PASSED);
         queue.applyCommand(createHold("suspect"));

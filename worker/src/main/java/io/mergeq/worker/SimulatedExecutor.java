@@ -17,8 +17,6 @@ import java.util.function.Consumer;
 
 /** Runs each build as a timer whose duration and result come from the {@link BuildModel}. */
 public final class SimulatedExecutor implements BuildExecutor {
-    private static final BuildReport ABORTED =
-            new BuildReport(BuildResult.LOST, List.of(), "the worker's session ended");
 
     /** The duration keeps a misconfigured worker from losing builds in a tight loop. */
     private static final SimulatedBuild MISSING_COMMAND = new SimulatedBuild(
@@ -86,7 +84,7 @@ public final class SimulatedExecutor implements BuildExecutor {
 
         @Override
         public void abortBuild() {
-            scheduleStop(0, ABORTED);
+            scheduleStop(0, BuildReport.SESSION_END);
         }
 
         @Override
@@ -100,7 +98,7 @@ public final class SimulatedExecutor implements BuildExecutor {
             stopAtMs = Math.min(stopAtMs, nowMs + delayMs);
             timer.cancel();
             timer = loop.scheduleTask(
-                    stopAtMs - nowMs, () -> onStopped.accept(stopAtMs > deadlineMs ? ABORTED : report));
+                    stopAtMs - nowMs, () -> onStopped.accept(stopAtMs > deadlineMs ? BuildReport.SESSION_END : report));
         }
     }
 }

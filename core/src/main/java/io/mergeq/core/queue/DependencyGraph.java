@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -161,14 +162,15 @@ public final class DependencyGraph {
         return allChanges.getChangesBehind(change).stream().findFirst().orElse(null);
     }
 
-    /** Returns whether a change that shares a target with {@code change}, which need not be in the graph, precedes it. */
-    boolean hasConflictingChangeAhead(PendingChange change) {
+    /** Returns whether a change that shares a target with {@code change}, which need not be in the graph, precedes it and matches {@code filter}. */
+    boolean hasConflictingChangeAhead(PendingChange change, Predicate<PendingChange> filter) {
         ChangeSpec spec = change.getSpec();
+        Predicate<TargetQueue> hasMatch =
+                queue -> queue.getChangesAhead(change).stream().anyMatch(filter);
         return spec.affectsAllTargets()
-                ? allChanges.hasChangeAhead(change)
-                : wildcardChanges.hasChangeAhead(change)
-                        || spec.targets().stream()
-                                .anyMatch(target -> getTargetQueue(target).hasChangeAhead(change));
+                ? hasMatch.test(allChanges)
+                : hasMatch.test(wildcardChanges)
+                        || spec.targets().stream().map(this::getTargetQueue).anyMatch(hasMatch);
     }
 
     /** Returns at least the changes whose only dependency on one of their targets is {@code change}. */

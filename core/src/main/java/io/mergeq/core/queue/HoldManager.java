@@ -194,7 +194,11 @@ public final class HoldManager {
                             .anyMatch(other ->
                                     !spec.getSharedTargets(other.getSpec()).isEmpty());
         }
-        return state.graph.hasConflictingChangeAhead(suspect)
+        // A later change that has moved ahead is no former dependency, and a stream of them would prolong the hold
+        // without limit.
+        return state.graph.hasConflictingChangeAhead(
+                        suspect,
+                        other -> state.rulesVersion < RulesVersion.V4 || other.getSequence() < suspect.getSequence())
                 || state.mainline.heldChanges.values().stream()
                         .anyMatch(other -> isHeldOnlyByEarlierSuspects(other, suspect.getRank())
                                 && !spec.getSharedTargets(other.getSpec()).isEmpty());

@@ -46,7 +46,6 @@ final class BuildRunner {
 
     private static final String INVALID_TREE_PREFIX = "cannot check out the tree: ";
     private static final int MAX_MESSAGE_LENGTH = 1_000;
-    private static final BuildReport ABORTED = createReport(BuildResult.LOST, "the worker's session ended");
     private static final BuildReport MIRROR_DAMAGED =
             createReport(BuildResult.CANCELLED, "git reported damage in the worker's mirror");
 
@@ -277,12 +276,12 @@ final class BuildRunner {
                         workspace.readFailedTargets(),
                         BuildReport.TIMEOUT_MESSAGE_PREFIX + Values.formatDuration(config.timeout()));
             case CANCELLED -> BuildReport.of(BuildResult.CANCELLED);
-            case LEASE_ENDED -> ABORTED;
+            case LEASE_ENDED -> BuildReport.SESSION_END;
         };
     }
 
     private static BuildReport createStopReport(BuildControl control) {
-        return control.isAborted() ? ABORTED : BuildReport.of(BuildResult.CANCELLED);
+        return control.isAborted() ? BuildReport.SESSION_END : BuildReport.of(BuildResult.CANCELLED);
     }
 
     /** Creates a report that names no target. {@code message} is truncated, because the report is replicated. */
