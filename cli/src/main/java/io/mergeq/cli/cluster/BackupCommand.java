@@ -10,6 +10,7 @@ import io.mergeq.coordinator.backup.BackupArchive;
 import io.mergeq.coordinator.backup.BackupMetadata;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.concurrent.Callable;
@@ -51,10 +52,13 @@ public final class BackupCommand implements Callable<Integer> {
     }
 
     private BackupMetadata saveBackup() throws IOException {
-        Path directory = file.toAbsolutePath().resolveSibling("");
-        if (Files.isDirectory(file) || !Files.isDirectory(directory)) {
+        // The move would replace a symbolic link, a pipe or a device instead of writing to it.
+        Path target = Files.isRegularFile(file) ? file.toRealPath() : file.toAbsolutePath();
+        Path directory = target.resolveSibling("");
+        if ((Files.exists(target, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(target))
+                || !Files.isDirectory(directory)) {
             throw new CommandException(
-                    ExitStatus.USAGE_ERROR, "FILE must name a file in an existing directory, but was " + file);
+                    ExitStatus.USAGE_ERROR, "FILE must name a regular file in an existing directory, but was " + file);
         }
         // Only its owner can read a temporary file.
         Path partialFile = Files.createTempFile(directory, file.getFileName() + ".", ".partial");
@@ -62,7 +66,7 @@ public final class BackupCommand implements Callable<Integer> {
         BackupMetadata backup =
                 new BackupClient(clientOptions.loadConfig()).downloadBackup(partialFile, BackupArchive::verifyArchive);
         FileSync.syncPath(partialFile);
-        Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+        Files.move(partialFile, target, StandardCopyOption.ATOMIC_MOVE);
         FileSync.syncPath(directory);
         return backup;
     }

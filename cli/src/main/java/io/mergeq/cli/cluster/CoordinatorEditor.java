@@ -101,7 +101,7 @@ final class CoordinatorEditor {
     }
 
     /** Chooses the name and the ports of a new coordinator. The name stays the same until its directory exists. */
-    Peer defineCoordinator(String host, Optional<Integer> basePort) throws IOException {
+    Peer defineCoordinator(String host, Optional<Integer> basePort, List<String> removedNames) throws IOException {
         if (isLocalCluster() && !host.equals(HostPort.LOOPBACK_HOST)) {
             throw new CommandException(
                     ExitStatus.USAGE_ERROR,
@@ -113,7 +113,7 @@ final class CoordinatorEditor {
         String name = NodeRole.COORDINATOR + "-" + (findHighestNumber() + 1 + skippedNameCount);
         // An interrupted command may have written this peer already.
         List<HostPort> usedAddresses = firstCoordinator.peers().stream()
-                .filter(peer -> !peer.id().equals(name))
+                .filter(peer -> !peer.id().equals(name) && !removedNames.contains(peer.id()))
                 .flatMap(peer -> Stream.of(peer.httpAddress(), peer.grpcAddress()))
                 .toList();
         Stream<Integer> defaultPorts = isLocalCluster()

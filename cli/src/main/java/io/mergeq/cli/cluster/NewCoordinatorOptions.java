@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,10 +59,11 @@ final class NewCoordinatorOptions {
                 throw new CommandException(
                         ExitStatus.NEGATIVE_RESULT, directory.root() + " has no coordinator " + replacedName);
             }
+            List<String> removedNames = Stream.ofNullable(replacedName).toList();
             Peer peer;
             MembershipDetail membership;
             while (true) {
-                peer = editor.defineCoordinator(host.orElse(HostPort.LOOPBACK_HOST), basePort);
+                peer = editor.defineCoordinator(host.orElse(HostPort.LOOPBACK_HOST), basePort, removedNames);
                 try {
                     membership = editor.createClient()
                             .getMembership()
@@ -74,8 +76,7 @@ final class NewCoordinatorOptions {
                     editor.skipName();
                 }
             }
-            Path nodeDirectory =
-                    editor.addCoordinator(peer, Stream.ofNullable(replacedName).toList());
+            Path nodeDirectory = editor.addCoordinator(peer, removedNames);
             for (Path file : editor.listTrustFiles(false)) {
                 output.getErrorWriter()
                         .printf(

@@ -243,7 +243,7 @@ class ClusterCommandTest {
         Files.writeString(clientFile, Files.readString(clientFile).replace("./ca.pem", bundle.toString()));
         CoordinatorEditor editor = new CoordinatorEditor(new ClusterDirectory(root));
 
-        editor.addCoordinator(editor.defineCoordinator("b.invalid", Optional.empty()), List.of());
+        editor.addCoordinator(editor.defineCoordinator("b.invalid", Optional.empty(), List.of()), List.of());
 
         assertThat(bundle).hasSameTextualContentAs(root.resolve("ca.pem"));
         assertThat(editor.listTrustFiles(false)).containsExactly(bundle);
@@ -284,11 +284,11 @@ class ClusterCommandTest {
     void interruptedAdditionChoosesTheSameCoordinatorAgain() throws IOException {
         runClusterCommand("init", "a.invalid").assertSuccess();
         ClusterDirectory directory = new ClusterDirectory(root);
-        Peer added = new CoordinatorEditor(directory).defineCoordinator("b.invalid", Optional.empty());
+        Peer added = new CoordinatorEditor(directory).defineCoordinator("b.invalid", Optional.empty(), List.of());
         Path addedDirectory = new CoordinatorEditor(directory).addCoordinator(added, List.of());
         Files.move(addedDirectory, Path.of(addedDirectory + ".tmp"));
 
-        assertThat(new CoordinatorEditor(directory).defineCoordinator("b.invalid", Optional.empty()))
+        assertThat(new CoordinatorEditor(directory).defineCoordinator("b.invalid", Optional.empty(), List.of()))
                 .isEqualTo(added);
     }
 
@@ -332,12 +332,24 @@ class ClusterCommandTest {
         Files.writeString(file, Files.readString(file).replace("- id: coordinator-1", "- id: coordinator-1 # Rack 7."));
         CoordinatorEditor editor = new CoordinatorEditor(new ClusterDirectory(root));
 
-        Path added = editor.addCoordinator(editor.defineCoordinator("b.invalid", Optional.empty()), List.of());
+        Path added =
+                editor.addCoordinator(editor.defineCoordinator("b.invalid", Optional.empty(), List.of()), List.of());
 
         assertThat(added.resolve("keys/signing")).exists();
         assertThat(added.resolve("data")).doesNotExist();
         assertThat(added.resolve("node.log")).doesNotExist();
         assertThat(file).content().contains("# Rack 7.", "coordinator-2");
+    }
+
+    @Test
+    void replacementOnTheSameHostTakesTheSamePorts() throws IOException {
+        runClusterCommand("init", "a.invalid", "b.invalid", "c.invalid").assertSuccess();
+
+        assertThat(new CoordinatorEditor(new ClusterDirectory(root))
+                        .defineCoordinator("c.invalid", Optional.empty(), List.of("coordinator-3"))
+                        .httpAddress()
+                        .port())
+                .isEqualTo(7400);
     }
 
     private CommandResult runClusterCommand(String subcommand, String... arguments) {
