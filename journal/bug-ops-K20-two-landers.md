@@ -12,3 +12,4 @@ Found by a model, as tester. A surviving cluster landed a change that its restor
 
 A cluster that reaches neither its predecessor nor the remote cannot stop that predecessor, so no fix exists for those landings. It can avoid a promise that they would break: `CancellationCheck` refuses to cancel an
 inherited change until this epoch owns the fence and has recorded the mainline. `FenceGuardTest.inheritedChangeIsCancelledOnlyAfterTheClaim` covers it. Such cancellations get status 503 while the remote is unreachable.
+My first version took every change in a pause for inherited, which two second readers found.

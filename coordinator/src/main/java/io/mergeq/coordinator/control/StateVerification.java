@@ -39,15 +39,18 @@ final class StateVerification {
     }
 
     /**
-     * Under rules version 2, release 0.3 also evaluates dependents of a landed change that only its own index lists. That has an
-     * effect only on a change that can have a due verdict before its dependencies are final.
+     * Under rules version 2, release 0.3 also evaluates dependents of a landed change that only its own index lists. That rarely
+     * has an effect.
      */
     void observeEvent(QueueEvent event, QueueView queue) {
         if (queue.getRulesVersion() == RulesVersion.V2
                 && event instanceof QueueEvent.ChangeResolved resolved
                 && resolved.outcome().isLanded()
                 && queue.getPendingAndHeldChanges().stream()
-                        .anyMatch(change -> change.hasDependencies() && VerdictRules.canHaveDueVerdict(change))) {
+                        .anyMatch(change -> VerdictRules.awaitsEvaluation(change, queue)
+                                && !change.getSpec()
+                                        .getSharedTargets(resolved.outcome().spec())
+                                        .isEmpty())) {
             hasAmbiguousEntry = true;
             requireDigest();
         }

@@ -27,9 +27,8 @@ public final class CancellationCheck {
         long epoch = queue.readState((view, submissions) -> {
             PendingChange change = view.findUndecidedChange(id);
             long currentEpoch = view.getControls().epoch();
-            // An epoch is a wall time. The pause that starts it also covers a wrong clock.
-            boolean mayBeInherited =
-                    change != null && (change.getAcceptedAtMs() <= currentEpoch || view.getLandingPause() != null);
+            // An epoch raises the control version to the queue's time, and each later control adds only 1.
+            boolean mayBeInherited = change != null && change.getAcceptedAtMs() <= view.getControlVersion();
             return mayBeInherited && view.getRulesVersion() >= RulesVersion.V4 ? currentEpoch : 0;
         });
         if (epoch == 0 || epoch == checkedEpoch) {

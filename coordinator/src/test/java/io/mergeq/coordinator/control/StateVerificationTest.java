@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.config.Labels;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.Transition;
+import io.mergeq.core.attribution.DeferredFailure;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
@@ -13,6 +14,7 @@ import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.queue.VerdictRules;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,18 +27,22 @@ class StateVerificationTest {
     private long index;
 
     @ParameterizedTest
-    @CsvSource({"2, 8, false", "2, 7, true", "3, 8, true"})
+    @CsvSource({"2, true, false", "2, false, true", "3, true, true"})
     void onlyALandingThatCanDifferInAnEarlierReleaseNeedsADigest(
-            int rulesVersion, int buildCount, boolean expectedVerified) {
+            int rulesVersion, boolean hasStaleDeferral, boolean expectedVerified) {
         machine = new QueueStateMachine(new InMemoryChangeHistory(), rulesVersion);
         verification.startReplay();
         applyCommand(new Command.InitializeQueue(100));
         applyCommand(new Command.OpenSession(SESSION, "worker", 100, 0, Labels.DEFAULT));
         List.of("first", "second", "head").forEach(id -> applyCommand(VirtualCluster.createSubmission(id, "x", 1)));
-        for (int count = 0; count < buildCount; count++) {
+        for (int count = 0; count < VerdictRules.MAX_MATCHING_FAILURES; count++) {
             runBuild("head", BuildResult.FAILED);
         }
 
+        if (hasStaleDeferral) {
+            machine.getView().findUndecidedChange(new ChangeId("head")).deferredFailure =
+                    new DeferredFailure(null, List.of());
+        }
         runBuild("first", BuildResult.PASSED);
         verification.finishReplay(rulesVersion);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.Mirror;
@@ -94,6 +95,10 @@ class FenceGuardTest {
 
         assertThatThrownBy(() -> check.checkCancellation(new ChangeId("second")))
                 .hasMessageContaining("has not taken the fence");
+        queue.runBuilds();
+        queue.submitChange("new", "y/new", "new");
+        queue.applyCommand(new Control.PauseLanding("incident", "admin"));
+        check.checkCancellation(new ChangeId("new"));
         queue.runLander();
         check.checkCancellation(new ChangeId("second"));
     }

@@ -131,8 +131,22 @@ public final class VerdictRules {
     }
 
     /** Returns whether the outcome of a former dependency can have made a verdict of {@code change} due. */
-    public static boolean canHaveDueVerdict(PendingChange change) {
+    static boolean canHaveDueVerdict(PendingChange change) {
         return change.conclusiveBuilds.size() >= (change.hasDependencies() ? MAX_MATCHING_FAILURES : 1);
+    }
+
+    /** Returns whether one more evaluation of {@code change}, which has dependencies, could have an effect under rules version 2. */
+    public static boolean awaitsEvaluation(PendingChange change, QueueView queue) {
+        if (!change.hasDependencies() || !canHaveDueVerdict(change)) {
+            return false;
+        }
+        if (!change.isFailureDeferred()) {
+            return hasReachedFailureLimit(change) && findDecidingFailure(change) != null;
+        }
+        return findDecidingFailure(change) == null
+                || change.isPrioritized()
+                || !queue.getMainline().isVerified()
+                || queue.getFailureConfirmation(change).isConfirmed();
     }
 
     static boolean hasReachedFailureLimit(PendingChange change) {
