@@ -17,3 +17,6 @@ Such a commit has no trailer, so the check before a child's push takes the commi
 The host's `merged` flag and merge commit were the other option. The lander usually records the push before the reconciler reads them, and marking a change landed afterwards would need a new command.
 
 A squash whose lines are edited again before the queue's next fetch still counts as closed. **Test:** `HostMergeTest`.
+
+A model's review found two regressions of the first version on Gitea. A cherry-pick of a stack child counted as its landing while the parent was pending, so a grandchild landed without that parent.
+A change now counts only after its parent's landing. And after any force-push, a branch with the commits of a squashed pull request was refused as restoring a removed landing. That check now skips a landing that the mainline reaches.

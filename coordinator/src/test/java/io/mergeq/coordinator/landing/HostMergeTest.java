@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A code host's button squashes or rebases a queued pull request. */
 class HostMergeTest {
@@ -53,6 +54,34 @@ class HostMergeTest {
         submitParent();
         pushMainline(fixture.pushCommit("host", "main", Map.of("x/edited", "parent\n", "x/deleted", "other\n")));
         assertThat(fixture.queue.getChange("parent")).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void childCountsAsLandedOnlyAfterItsParent(boolean followsParent) throws IOException {
+        Map<String, String> childEdits = Map.of("x/child", "text");
+        fixture.pushCommit("child", submitParent(), childEdits);
+        fixture.branches.submitPullRequest("child");
+
+        pushMainline(fixture.pushCommit(
+                "host", followsParent ? fixture.pushCommit("host", "main", ALL_EDITS) : "main", childEdits));
+
+        assertThat(fixture.queue.getChange("child") == null).isEqualTo(followsParent);
+    }
+
+    @Test
+    void squashIsNotTakenForALandingThatAForcePushRemoved() throws IOException {
+        String root = fixture.remote.resolveRevision("main");
+        pushMainline(fixture.pushCommit("mistake", root, Map.of("y/mistake", "text")));
+        pushMainline(root);
+        String parent = submitParent();
+        pushMainline(fixture.pushCommit("host", root, ALL_EDITS));
+        Map<String, String> childEdits = Map.of("x/child", "text");
+        fixture.pushMerge("child", fixture.pushCommit("child", parent, childEdits), "main");
+
+        fixture.branches.submitPullRequest("child");
+
+        assertThat(fixture.landBranch("child")).isEqualTo(childEdits);
     }
 
     @Test

@@ -1,9 +1,12 @@
 package io.mergeq.git.landing;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.GitException;
@@ -15,9 +18,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Finds the undecided changes that are on the mainline: those that were pushed directly, or landed after a backup. */
@@ -61,8 +66,9 @@ record LandingRecognizer(Mirror mirror) {
                     .filter(change -> !landings.containsKey(change.getId())
                             && !mergesById.containsKey(change.change().commit()))
                     .toList();
-            landings.putAll(new HostMergeRecognizer(mirror)
-                    .findMerges(commits.get(commits.size() - 1), directCommitParents, remainingChanges));
+            Map<ChangeId, String> hostMerges = new HostMergeRecognizer(mirror)
+                    .findMerges(commits.get(commits.size() - 1), directCommitParents, remainingChanges);
+            addHostMerges(hostMerges, commits, changesById, landings);
         }
         Map<String, List<LandingIntent.Member>> membersByCommit = new HashMap<>();
         for (AcceptedBranch change : changes) {
@@ -78,6 +84,29 @@ record LandingRecognizer(Mirror mirror) {
         return commits.stream()
                 .flatMap(commit -> membersByCommit.getOrDefault(commit, List.of()).stream())
                 .toList();
+    }
+
+    /** Adds to {@code landings} those {@code hostMerges} that follow the landing of their stack parent. Any other is a cherry-pick. */
+    private static void addHostMerges(
+            Map<ChangeId, String> hostMerges,
+            List<String> commits,
+            Map<ChangeId, AcceptedBranch> changesById,
+            Map<ChangeId, String> landings) {
+        Set<String> earlierCommits = new HashSet<>();
+        ListMultimap<String, ChangeId> idsByCommit =
+                Multimaps.invertFrom(Multimaps.forMap(hostMerges), ArrayListMultimap.create());
+        for (String commit : commits) {
+            for (ChangeId id : idsByCommit.get(commit)) {
+                AcceptedBranch parent = changesById.get(
+                        Objects.requireNonNull(changesById.get(id)).spec().parent());
+                if (parent == null
+                        || earlierCommits.contains(landings.getOrDefault(
+                                parent.getId(), parent.change().commit()))) {
+                    landings.put(id, commit);
+                }
+            }
+            earlierCommits.add(commit);
+        }
     }
 
     private List<List<String>> readCommits(String range, int offset) throws GitException {

@@ -11,9 +11,11 @@ import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.SquashedMessage;
 import io.mergeq.git.history.CommitGraph.Commit;
 import io.mergeq.git.history.CommitGraph.CommitSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,20 +72,36 @@ record RemovedLandings(
     private Map<String, ChangeId> findLandedChanges(CommitSet commits, String forkPoint) throws GitException {
         ChangeId earlierId = findLatestChange(forkPoint);
         Map<String, ChangeId> idsByCommit = new HashMap<>();
-        List<AcceptedBranch> changes = queue.streamLandedChanges()
+        List<FinalChange> candidates = queue.streamLandedChanges()
                 .takeWhile(change -> !change.outcome().spec().id().equals(earlierId))
                 .filter(change -> change.outcome().verdict() instanceof Verdict.Landed landed
                         && landed.commit() != null
                         && landed.mainlineIndex() < state.landedCount())
-                .map(change -> AcceptedBranch.fromSubmission(change.toSubmission()))
-                .filter(change -> commits.containsAny(change.analysis().ownCommits()))
+                .filter(change -> commits.containsAny(AcceptedBranch.fromSubmission(change.toSubmission())
+                        .analysis()
+                        .ownCommits()))
                 .toList();
+        List<AcceptedBranch> changes = new ArrayList<>();
+        for (FinalChange candidate : candidates) {
+            if (!isHostMergeOnMainline(candidate)) {
+                changes.add(AcceptedBranch.fromSubmission(candidate.toSubmission()));
+            }
+        }
         changes.forEach(
                 change -> change.analysis().ownCommits().forEach(id -> idsByCommit.putIfAbsent(id, change.getId())));
         changes.stream()
                 .filter(change -> change.change().commit().equals(branch.tip().id()))
                 .forEach(change -> change.analysis().ownCommits().forEach(idsByCommit::remove));
         return idsByCommit;
+    }
+
+    /** A code host's squash or rebase of a pull request lists no commits. */
+    private boolean isHostMergeOnMainline(FinalChange change) throws GitException {
+        String commit =
+                Objects.requireNonNull(((Verdict.Landed) change.outcome().verdict()).commit());
+        return AcceptedBranch.fromSubmission(change.toSubmission()).analysis().pullRequest() != null
+                && mirror.containsCommits(List.of(commit))
+                && mirror.isAncestor(commit, branch.mainlineCommit());
     }
 
     /** Returns the change of the latest landing that {@code commit} reaches. It landed before any later commit existed. */
