@@ -117,12 +117,7 @@ class GiteaHostIT {
     void approvalOfADiffThatUnrecordedPushesEmptiedIsDismissed() throws IOException {
         TestPullRequest parent = openPullRequest("emptying");
         TestPullRequest child = parent.openChild(Map.of("m0/unseen", "text"));
-        String parentCommit = parent.getCommit();
-        server.setHooksEnabled(false, "post-receive");
-        parent.forcePush(child.getCommit());
-        child.submitReview(true);
-        parent.forcePush(parentCommit);
-        server.setHooksEnabled(true, "post-receive");
+        approveEmptyDiff(parent, child);
         deployment.waitUntil(
                 "the dismissal",
                 () -> server.sendAsAdministrator("GET", "/pulls/" + child.getNumber() + "/reviews", null)
@@ -141,12 +136,7 @@ class GiteaHostIT {
         deployment.getWebhooks().setMode(WebhookProxy.Mode.DISCONNECTED);
         TestPullRequest parent = openPullRequest("unrecorded");
         TestPullRequest child = parent.openChild(Map.of("m0/unreviewed", "text"));
-        String parentCommit = parent.getCommit();
-        server.setHooksEnabled(false, "post-receive");
-        parent.forcePush(child.getCommit());
-        child.submitReview(true);
-        parent.forcePush(parentCommit);
-        server.setHooksEnabled(true, "post-receive");
+        approveEmptyDiff(parent, child);
 
         parent.enterQueue().expectMerged();
         child.expectBase("main").setCheck(true).setLabel(true).expectQueued().expectMerged();
@@ -175,6 +165,16 @@ class GiteaHostIT {
                         .getChange("pr-" + kept.getNumber() + "-1")
                         .state())
                 .isEqualTo(ChangeState.PENDING);
+    }
+
+    /** Gitea records neither the push that empties the diff of {@code child} nor the one that restores it. */
+    private void approveEmptyDiff(TestPullRequest parent, TestPullRequest child) throws IOException {
+        String parentCommit = parent.getCommit();
+        server.setHooksEnabled(false, "post-receive");
+        parent.forcePush(child.getCommit());
+        child.submitReview(true);
+        parent.forcePush(parentCommit);
+        server.setHooksEnabled(true, "post-receive");
     }
 
     private TestPullRequest openPullRequest(String name) {
