@@ -20,4 +20,4 @@ Such a build is not sent, holds its slot for 30 s, and `explain` names the limit
 | Refuse submissions beyond 8 MiB in total | It refuses valid changes to avoid a delay |
 | Reject the funding | The planner proposes the same path in every round. It must not read payloads, whose size reveals a simulation's ground truth |
 
-`SizeLimitTest.changesLandWhenTheirPayloadsExceedTheMessageLimitTogether` shows the extra build.
+`SizeLimitTest.buildStartsAlthoughItsDependenciesHaveLargePayloads` shows it.

@@ -1,6 +1,6 @@
 # Early stamps, a logged exception and a failed checkpoint
 
-Known from [audit.md](audit.md) and [code-audit.md](code-audit.md). None was reproduced, so none has a test.
+Known from [audit.md](audit.md) and [code-audit.md](code-audit.md). `EarlyStampTest` shows the open part. The other two were not reproduced, and have no test.
 
 | Observation | State |
 | --- | --- |

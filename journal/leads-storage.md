@@ -28,3 +28,6 @@ Suspicions that models raised by reading the code, and what became of each.
 | A removed id is fenced only after the commit, by the leader | Harmless by reading: a process outside the membership cannot vote, and a repeated command fences it |
 | A downgrade by the `restore` of release 0.4 changes the lineage | Not tried. The lander's message names the remedy |
 | A coordinator starts with a key that does not match its certificate | Not changed. Its peers and clients report the failed handshake |
+
+A coordinator's, a worker's and a client's configuration, `users.yaml` and `revoked-workers.yaml` were each loaded and edited in 25 to 30 variants, such as CRLF, a byte-order mark and other scripts.
+Each gave the same values, or was refused with its file and, unless it was empty, its line.

@@ -50,13 +50,8 @@ class RestartedReplicaTest {
 
     @Test
     void restartedReplicaServesOnceAMajorityHasItsState() {
-        VirtualCluster.NODE_IDS.forEach(this::startNode);
-        consensus.electLeader("a");
-        loop.advanceTime(20_000);
+        QueueReplica replica = replayLogOnFollower();
         consensus.isolateNode("c");
-        QueueReplica replica = startNode("b");
-        replica.startReplay();
-        loop.advanceTime(100);
         assertThat(readBudget("b")).isCompletedExceptionally();
 
         replica.finishReplay();
@@ -67,13 +62,8 @@ class RestartedReplicaTest {
 
     @Test
     void divergedReplicaServesNothingBesideADeadPeer() {
-        VirtualCluster.NODE_IDS.forEach(this::startNode);
-        consensus.electLeader("a");
-        loop.advanceTime(20_000);
+        QueueReplica replica = replayLogOnFollower();
         consensus.isolateNode("c");
-        QueueReplica replica = startNode("b");
-        replica.startReplay();
-        loop.advanceTime(100);
         replica.getStore()
                 .applyEntry(new CommandBatch(0, List.of(new Control.SetBudget(2, "nobody"))), transition -> {});
 
@@ -98,6 +88,16 @@ class RestartedReplicaTest {
         replica.finishReplay();
 
         assertThatThrownBy(() -> loop.advanceTime(100)).hasMessageContaining("on a majority of the coordinators");
+    }
+
+    private QueueReplica replayLogOnFollower() {
+        VirtualCluster.NODE_IDS.forEach(this::startNode);
+        consensus.electLeader("a");
+        loop.advanceTime(20_000);
+        QueueReplica replica = startNode("b");
+        replica.startReplay();
+        loop.advanceTime(100);
+        return replica;
     }
 
     private CompletableFuture<Integer> readBudget(String nodeId) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.mapping.SimulationPayloads;
 import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.queue.ChangeId;
@@ -64,6 +65,22 @@ class SizeLimitTest {
         assertThat(cluster.getLandedCount()).isEqualTo(changeCount);
         assertThat(cluster.getLedger().getChargedBuilds()).isEmpty();
         assertThat(cluster.getFinalBuilds("c1")).hasSize(2);
+    }
+
+    /** An open bug: see journal/bug-k30-limits-omit-memory.md. */
+    @Test
+    void buildStartsAlthoughItsDependenciesHaveLargePayloads() {
+        var unused = follower.executeCommand(
+                createSubmission("large", createPaddedPayload(BuildRequestLimit.MAX_DEPENDENCY_PAYLOAD_BYTES)));
+        unused = follower.executeCommand(createSubmission("small", createPaddedPayload(0)));
+        cluster.addWorker("worker", 2);
+
+        cluster.loop.advanceTime(2_000);
+
+        assertThat(cluster.getLedger().getChargedBuilds()).hasSize(2);
+        assertThatThrownBy(() -> assertThat(cluster.startedBuilds).hasSize(2))
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
     }
 
     @ParameterizedTest
