@@ -14,9 +14,10 @@ tell whether the rest is missing on purpose.
 
 - A commit after the revert applies the parent again if it repeats a hunk of the landing in the same file, or has the author, time and
   subject of one of its commits. Lines without a letter or digit do not count, and neither does a commit that is itself reverted.
+  A hunk of one line must be equal: a review showed that `return null;` in a new function was enough for a refusal.
   A hunk that was applied in another form needs no rule, because the merge conflicts.
 - An inexact revert of a revert is compared with the exact one. It is complete unless a hunk of that difference only takes back lines
-  of the parent.
+  of the parent. If the exact one conflicts, every line must return.
 
 Refusing after any later edit of the parent's files would be simpler, but would refuse most resubmissions in busy files.
 

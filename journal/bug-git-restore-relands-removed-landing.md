@@ -5,10 +5,10 @@ it, and the backup is restored. A branch that still contains the removed commit 
 
 **Cause.** The branch was refused only if the queue's history named that commit.
 
-**Fix.** `RemovedLandings` also refuses an own commit that has a change id and the queue's committer. A cherry-pick, which is the
+**Fix.** After a restore or a recovery, `RemovedLandings` also refuses an own commit that has a change id and the queue's committer. A cherry-pick, which is the
 remedy, has another committer.
 
-**Cost.** A branch that merges the landings of another repository's queue with the same committer is refused too. `git merge --squash`
-gives the same landed commit.
+**Cost.** Such a queue also refuses a branch that merges the landings of another repository's queue with the same committer. `git merge --squash`
+gives the same content. The first version refused it in every queue, which a review found.
 
 **Test.** `RestoredQueueTest.refusesForgottenLandingThatForcePushRemovedButNotItsCherryPick`.

@@ -129,6 +129,8 @@ final class LandingFixture implements LandingQueue {
             history = copy;
             machine = QueueStateMachine.restoreSnapshot(snapshot, copy);
             attribution = new FailureAttribution(machine.getView());
+            applyCommand(new Command.StartEpoch(getView().getControls().epoch() + 1, 0, null));
+            applyCommand(new Command.CloseSession(SessionId.PREVIOUS_EPOCH));
             replaceLeader();
             runLander();
         };

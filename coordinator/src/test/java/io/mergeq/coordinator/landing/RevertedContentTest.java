@@ -110,6 +110,38 @@ class RevertedContentTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"first\nsecond\n", "first\n"})
+    void checksLinesOfRevertOfRevertThatConflicted(String restoredLines) throws IOException {
+        history.pushCommit("main", "main", Map.of("x/log", "1\n"));
+        history.landNewBranch("parent", "main", Map.of("x/log", "1\nfirst\nsecond\n"));
+        String revert = history.pushCommit("main", "main", Map.of("x/log", "1\n"));
+        history.pushCommit("main", "main", Map.of("x/log", "1\nother\n"));
+        history.pushCommit(
+                "main", "main", Map.of("x/log", "1\nother\n" + restoredLines), "This reverts commit " + revert + ".");
+        history.pushCommit("child", "parent", CHILD);
+
+        if (restoredLines.contains("second")) {
+            assertThat(history.landBranch("child")).isEqualTo(CHILD);
+        } else {
+            assertThatThrownBy(() -> history.branches.submitBranch("child")).hasMessageContaining(revert);
+        }
+    }
+
+    @Test
+    void landsCommitThatQueueOfAnotherRepositoryLanded() throws IOException {
+        remote.checkOutRevision("main");
+        remote.writeFiles(FEATURE);
+        Git git = remote.getCloneGit()
+                .withVariable("GIT_COMMITTER_NAME", "mergeq")
+                .withVariable("GIT_COMMITTER_EMAIL", "mergeq@localhost");
+        git.runCommand("add", "--all");
+        git.runCommand("commit", "--message=Fix\n\nMergeq-Change-Id: upstream");
+        remote.commitAndPush("import", "Import");
+
+        assertThat(history.landBranch("import")).isEqualTo(FEATURE);
+    }
+
     @Test
     void refusesBranchAfterPartialRevertOfRevert() throws IOException {
         history.landNewBranch("parent", "main", Map.of("x/a", "a", "x/b", "b"));
@@ -177,13 +209,13 @@ class RevertedContentTest {
     void landsRevertedParentAgainAfter(String event) throws IOException {
         String text = createText("key");
         history.pushCommit("main", "main", Map.of("x/settings", text));
-        history.landNewBranch("parent", "main", Map.of("x/settings", "}\n" + text, "x/feature", "1"));
+        history.landNewBranch("parent", "main", Map.of("x/settings", "return;\n" + text, "x/feature", "1"));
         history.pushCommit("main", "main", Map.of("x/settings", text, "x/feature", ""));
         if (event.equals("reverted reapplication")) {
             history.pushCommit("main", "main", Map.of("x/feature", "1"));
             history.pushCommit("main", "main", Map.of("x/feature", ""));
         } else {
-            history.pushCommit("main", "main", Map.of("x/settings", text + "other {\n}\n"));
+            history.pushCommit("main", "main", Map.of("x/settings", text + "other {\nreturn;\n}\n"));
         }
         history.pushCommit("child", "parent", CHILD);
 

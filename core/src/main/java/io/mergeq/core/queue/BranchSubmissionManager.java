@@ -32,6 +32,7 @@ public final class BranchSubmissionManager {
                 state.nextSequence,
                 state.getMainline().getCommit(),
                 state.getMainline().getLastRewrite() != null,
+                state.controls.epoch() != 0,
                 state.getFinalCount(FinalState.LANDED),
                 state.timeMs,
                 state.rulesVersion);

@@ -18,6 +18,7 @@ public final class SubmissionLog {
      * @param submissions all undecided changes, or null if the reader has an entry of this log
      * @param mainlineCommit null if no leader has read the repository yet
      * @param mainlineRewritten whether a force-push has ever removed a commit of the mainline
+     * @param restored whether a restore or a recovery may have lost final changes
      */
     public record Read(
             Entry lastEntry,
@@ -25,6 +26,7 @@ public final class SubmissionLog {
             long nextSequence,
             @Nullable String mainlineCommit,
             boolean mainlineRewritten,
+            boolean restored,
             long landedCount,
             long timeMs,
             int rulesVersion) {

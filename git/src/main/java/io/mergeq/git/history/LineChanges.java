@@ -13,6 +13,7 @@ import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.OutputLimitException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
@@ -96,9 +97,21 @@ record LineChanges(Multiset<Integer> added, Multiset<Integer> removed, ListMulti
 
     /** Returns whether a hunk of this diff has all lines of some hunk of {@code other} in the same file. */
     boolean containsAnyHunk(LineChanges other) {
+        return matchesAnyHunk(other, Hunk::containsLines);
+    }
+
+    /** Like {@link #containsAnyHunk}, but a hunk of one line must be equal, because larger ones often contain such a line. */
+    boolean repeatsAnyHunk(LineChanges other) {
+        return matchesAnyHunk(
+                other,
+                (hunk, original) -> hunk.containsLines(original)
+                        && (original.added.size() + original.removed.size() > 1 || hunk.equals(original)));
+    }
+
+    private boolean matchesAnyHunk(LineChanges other, BiPredicate<Hunk, Hunk> condition) {
         return other.hunksByFile.entries().stream()
                 .anyMatch(entry -> hunksByFile.get(entry.getKey()).stream()
-                        .anyMatch(hunk -> hunk.containsLines(entry.getValue())));
+                        .anyMatch(hunk -> condition.test(hunk, entry.getValue())));
     }
 
     /** Returns whether {@code other} adds every line that this diff adds and does not merely move. */

@@ -22,9 +22,14 @@ record ReapplicationFinder(Mirror mirror) {
     /** Returns whether {@code later} restores or replaces every line that {@code revert} reverted. */
     boolean restoresAllEdits(Diff revert, Diff later) throws GitException {
         List<Set<String>> paths = ModifiedPaths.readPaths(mirror.getGit(), List.of(revert, later));
-        TreeMerger.Merge exact = new TreeMerger(mirror).mergeTrees(revert.commit(), later.base(), revert.base());
-        if (!exact.clean() || !paths.get(1).containsAll(paths.get(0))) {
+        if (!paths.get(1).containsAll(paths.get(0))) {
             return false;
+        }
+        TreeMerger.Merge exact = new TreeMerger(mirror).mergeTrees(revert.commit(), later.base(), revert.base());
+        if (!exact.clean()) {
+            // The resolution of the conflict must keep every line.
+            List<LineChanges> changes = LineChanges.readChanges(mirror.getGit(), List.of(revert, later));
+            return !changes.isEmpty() && changes.get(0).mayRevert(changes.get(1));
         }
         String exactCommit =
                 new CommitWriter(mirror).writeInternalCommit(exact.tree(), List.of(), ChangeApplier.TRIAL_TIME_S, "");
@@ -58,7 +63,7 @@ record ReapplicationFinder(Mirror mirror) {
             List<LineChanges> changes =
                     overlapping.size() > 1 ? LineChanges.readChanges(mirror.getGit(), overlapping) : List.of();
             for (int index = 1; index < overlapping.size(); index++) {
-                if (changes.isEmpty() || changes.get(index).containsAnyHunk(changes.get(0))) {
+                if (changes.isEmpty() || changes.get(index).repeatsAnyHunk(changes.get(0))) {
                     results.add(candidates.get(overlapping.get(index)));
                 }
             }

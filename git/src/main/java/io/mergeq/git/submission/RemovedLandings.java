@@ -62,7 +62,7 @@ record RemovedLandings(
             return false;
         }
         FinalChange change = queue.findFinalChange(id);
-        return commit.committer().equals(options.committer())
+        return (state.restored() && commit.committer().equals(options.committer()))
                 || (change != null
                         && change.outcome().verdict() instanceof Verdict.Landed landed
                         && commit.id().equals(landed.commit()));
