@@ -8,4 +8,4 @@ The author of the first fixes, a model, listed this as a limit. If a build of al
 
 **Why the change on `*` is still held.** Its check cannot be split, so a build that is too large looks exactly like a target that hangs. In a repository without targets, every build is of `*`.
 
-**Test.** `HeldChangeTest.timeoutOfAllTargetsConcernsOnlyTheChangesThatAffectAll`.
+**Test.** `HeldChangeTest.timeoutOfAllTargetsConcernsOnlyTheChangesThatAffectAll`. The unit test fails on 98e4f8d1.

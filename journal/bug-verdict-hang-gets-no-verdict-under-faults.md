@@ -9,4 +9,4 @@ A model ran `fault-tests/run git` on 98e4f8d1. `endless-0` had no verdict within
 
 **Fix.** A suspect without dependencies is held for blocking only once. A young build from before the check is replaced if its change has timed out. A lapsed lease is no error of the worker.
 
-**Tests.** `WaitExitTest.changeThatHangsIsHeldAsASuspectAtMostOnce` and `buildFromBeforeTheCheckDoesNotDelayTheVerdictOnAHang`. The fault test is unchanged.
+**Tests.** `WaitExitTest.changeThatHangsIsHeldAsASuspectAtMostOnce` and `buildFromBeforeTheCheckDoesNotDelayTheVerdictOnAHang`. The fault test is unchanged, and then passed in its one run, with 194 faults. The new unit tests fail on 98e4f8d1.

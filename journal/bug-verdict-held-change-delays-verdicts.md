@@ -13,6 +13,6 @@ A trial gives way as soon as a new change, which may be the fix, depends on the 
 - One build with all held changes proves nothing if one is needed and another is defective. n changes take 2^n - 1 combinations, so the limit is two. A change that does not merge is tried with each one and each prefix of up to 32.
 - Failing an unmergeable change after one retry failed a valid one in seed 99 of `LivenessTest`'s second test.
 
-**Tests.** `HeldChangeTest`. `MainlineAttributionTest.checkOfAllTargetsBreaksOnlyTheTargetThatItNames` again requires the failure without a cancellation, though 45 minutes later than in release 0.4, which guessed.
+**Tests.** `HeldChangeTest`. `MainlineAttributionTest.checkOfAllTargetsBreaksOnlyTheTargetThatItNames` again requires the failure without a cancellation, though 45 minutes later than in release 0.4, which guessed. The new unit tests fail on 98e4f8d1.
 
 **Cost.** Up to 12 builds for each retry of such a change. Under rules version 4, `FundConfirmation` has `prerequisites`.

@@ -9,6 +9,6 @@ the state machine holds it again and releases all changes in the order of their 
 
 **What failed.** Postponing retries while a fix is in the queue missed those that already ran, and every repair from outside. It stays, because it saves builds.
 
-**Test.** `HeldChangeTest.retryThatRunsAtTheRepairFollowsTheEarlierHeldChange`. `LivenessTest` now also rejects a reversed conflict between held changes.
+**Test.** `HeldChangeTest.retryThatRunsAtTheRepairFollowsTheEarlierHeldChange`. `LivenessTest` now also rejects a reversed conflict between held changes. The unit test fails on 98e4f8d1.
 
 **Cost.** A fix that was held lands one check later.

@@ -10,4 +10,4 @@ one of as many targets, or passes of its targets that together took less than th
 **What has no fix.** Without an earlier pass, a slowdown and a build that is too large give the same results for as long as the slowdown lasts, and the second must become final.
 The passes are in the leader's memory, so a coordinator that has just started knows none. The start of the 24 hours is replicated.
 
-**Tests.** `WaitExitTest.timeoutThatTheMainlineHasTooCountsOnlyIfItLasts`, `HeldChangeTest.changeWhoseTargetsOnceFitIntoTheTimeoutIsHeldDuringASlowdown`.
+**Tests.** `WaitExitTest.timeoutThatTheMainlineHasTooCountsOnlyIfItLasts`, `HeldChangeTest.changeWhoseTargetsOnceFitIntoTheTimeoutIsHeldDuringASlowdown`. The new unit tests fail on 98e4f8d1.

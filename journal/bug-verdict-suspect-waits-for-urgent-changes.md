@@ -6,4 +6,4 @@ A model found it with `audit/run --scenario urgency`: the release came 3.6 s lat
 
 **Fix.** Under rules version 4 it waits only for changes with a smaller sequence.
 
-**Test.** `SuspectHoldTest.doesNotWaitForALaterChangeThatMovesAhead`.
+**Test.** `SuspectHoldTest.doesNotWaitForALaterChangeThatMovesAhead`. The unit test fails on 98e4f8d1.

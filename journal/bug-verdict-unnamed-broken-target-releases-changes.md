@@ -10,4 +10,4 @@ Found by a model, as tester, with a build that stops at its first failure. A cha
 
 **Cost.** If such a target recovers by itself while another stays broken, its changes wait for their retry.
 
-**Test.** `HeldChangeTest.failedCheckThatNamesOnlyTheFirstBrokenTargetReleasesNothing`.
+**Test.** `HeldChangeTest.failedCheckThatNamesOnlyTheFirstBrokenTargetReleasesNothing`. The unit test fails on 98e4f8d1.

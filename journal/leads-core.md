@@ -1,6 +1,7 @@
 # Suspected bugs in the core
 
 Models that read the code of releases 0.4 and 0.5 listed these suspicions. Unless a row says otherwise, a test here runs the state machine and the planner in virtual time.
+Each named test of a newly fixed suspicion fails on 98e4f8d1.
 
 | Suspicion | Outcome |
 | --- | --- |

@@ -35,7 +35,8 @@ The time of a hold, the number of retries and the first sequence are replicated 
 ## The simulation
 
 `LivenessTest` runs 12 changes and perhaps a fix on one to three workers with a budget of 1 to 4, under all four policies. It has broken workers, restarts, early losses,
-timeouts, merge conflicts, prerequisites, a breakage, stacks, batches, holds and moves, and no flakes. On 7c3a4259, 43 of its 60 seeds fail. It also found these, which no tester had:
+timeouts, merge conflicts, prerequisites, a breakage, stacks, batches, holds and moves, and no flakes. Every change must be final within 100 builds per change after the last fault.
+A second variant ends the breakage without a fix. With `-Dliveness.rulesVersion=3`, 43 of the 60 seeds of each variant fail. On 7c3a4259, 43 of the first variant's fail too. It also found these, which no tester had:
 
 - A change that loses its builds on the good worker and fails on a bad one never reached 8 losses, because each failure reset the count. Only a failure on a working worker does now.
 - Checks kept going to a bad worker. Each opened a fault, and the end of each fault discarded the evidence against a change. Workers that failed a check are now avoided.
