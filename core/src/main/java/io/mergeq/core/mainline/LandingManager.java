@@ -157,6 +157,9 @@ public final class LandingManager implements MainlineCommandVisitor<CommandRejec
                 && (state.rulesVersion >= RulesVersion.V4
                         || (change.pendingParent == null && !holds.hasHeldParent(change)))) {
             Build pass = withoutBuild ? null : VerdictRules.findEligiblePass(change);
+            if (change.pendingParent != null) {
+                invalidateBuildsIncluding(change);
+            }
             attributor.get().recordLanding(change);
             verdicts.resolveChange(
                     change,
@@ -164,6 +167,16 @@ public final class LandingManager implements MainlineCommandVisitor<CommandRejec
                             pass == null ? BuildId.UNKNOWN : pass.getId(),
                             state.getFinalCount(FinalState.LANDED),
                             member.commit()));
+        }
+    }
+
+    /** The tree of each such build also holds the stack parent of {@code change}, which has not landed with it. */
+    private void invalidateBuildsIncluding(PendingChange change) {
+        for (PendingChange dependent : change.getDependents()) {
+            if (dependent.getBuilds().stream().anyMatch(build -> build.includesDependency(change))) {
+                state.events.add(new MainlineEvent.BuildsInvalidated(dependent.getId()));
+                builds.invalidateBuilds(dependent);
+            }
         }
     }
 
