@@ -36,6 +36,9 @@ public final class FailureIsolation {
     /** Each requeue without a landing multiplies the delay of the next, because in a freeze it only wastes builds. */
     private static final int REQUEUE_BACKOFF_FACTOR = 4;
 
+    /** A requeue ends an urgency, so a brief fault of the remote must not cause it. */
+    private static final Duration MIN_URGENT_REQUEUE_DELAY = Duration.ofMinutes(15);
+
     /** A rate limit may decline one push and accept the next. */
     private static final int LANDINGS_AGAINST_OUTAGE = 3;
 
@@ -48,6 +51,13 @@ public final class FailureIsolation {
         NONE,
         /** There is no evidence, and the message suggests an outage. */
         OUTAGE
+    }
+
+    /** Whether a change blocks another that could land without it, and if so whether it is urgent. */
+    enum Blocking {
+        NONE,
+        ORDINARY,
+        URGENT
     }
 
     private static final class Attempts {
@@ -87,16 +97,19 @@ public final class FailureIsolation {
 
     /**
      * Returns whether to requeue {@code change}, whose failure has just been recorded. {@code isInconclusive} tells whether no probe
-     * reached the step that failed, and {@code blocksOthers} whether a change could land without it and waits for it.
+     * reached the step that failed.
      */
-    boolean tryRequeue(ChangeId change, boolean isInconclusive, boolean blocksOthers, Instant now) {
+    boolean tryRequeue(ChangeId change, boolean isInconclusive, Blocking blocking, Instant now) {
         Attempts attempts = Objects.requireNonNull(isolatedChanges.get(change));
         if (!isInconclusive || attempts.failureCount > 0) {
             attempts.inconclusiveSince = null;
             return false;
         }
         Instant since = Objects.requireNonNullElse(attempts.inconclusiveSince, now);
-        boolean isDue = blocksOthers && Duration.between(since, now).compareTo(requeueDelay) >= 0;
+        Duration delay =
+                blocking == Blocking.URGENT ? Comparators.max(requeueDelay, MIN_URGENT_REQUEUE_DELAY) : requeueDelay;
+        boolean isDue =
+                blocking != Blocking.NONE && Duration.between(since, now).compareTo(delay) >= 0;
         attempts.inconclusiveSince = isDue ? null : since;
         if (isDue) {
             attempts.requeuedFor = since;

@@ -2,6 +2,7 @@ package io.mergeq.coordinator.landing;
 
 import com.google.common.collect.Range;
 import io.mergeq.config.ConfigException;
+import io.mergeq.coordinator.landing.FailureIsolation.Blocking;
 import io.mergeq.coordinator.landing.FailureIsolation.Evidence;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.MainlineCommand;
@@ -266,9 +267,9 @@ public final class Lander {
         if (result != StepResult.RESOLVED && changes.size() == 1 && state.rulesVersion() >= RulesVersion.V4) {
             ChangeId change = changes.get(0);
             // A change that can land at once gives evidence without a requeue.
-            boolean blocksOthers = result == StepResult.BACK_OFF && diagnosis.hasUnstackedDependent(change);
+            Blocking blocking = result == StepResult.BACK_OFF ? diagnosis.findBlocking(change) : Blocking.NONE;
             if (isolation.tryRequeue(
-                    change, outcome.kind() == IntentOutcome.Kind.INCONCLUSIVE, blocksOthers, clock.instant())) {
+                    change, outcome.kind() == IntentOutcome.Kind.INCONCLUSIVE, blocking, clock.instant())) {
                 queue.executeCommand(new MainlineCommand.RequeueChange(change, intent.baseCommit()));
                 return StepResult.RESOLVED;
             }

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.landing;
 
+import io.mergeq.coordinator.landing.FailureIsolation.Blocking;
 import io.mergeq.coordinator.landing.FailureIsolation.Evidence;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
@@ -46,12 +47,16 @@ record LandingDiagnosis(LandingQueue queue, LandingRepository repository, Failur
         return outcome.suggestsOutage() ? Evidence.OUTAGE : Evidence.NONE;
     }
 
-    /** Returns whether a change waits for {@code id} although it has no pending stack parent. */
-    boolean hasUnstackedDependent(ChangeId id) {
+    /** Returns whether the change {@code id} blocks one that has no pending stack parent, and for which landing is not paused. */
+    Blocking findBlocking(ChangeId id) {
         return queue.readState((view, submissions) -> {
             PendingChange change = view.findPendingChange(id);
-            return change != null
-                    && change.getDependents().stream().anyMatch(dependent -> dependent.getPendingParent() == null);
+            if (change == null
+                    || change.getDependents().stream()
+                            .allMatch(other -> other.getPendingParent() != null || view.isLandingPausedFor(other))) {
+                return Blocking.NONE;
+            }
+            return change.isUrgent() || change.isPrioritized() ? Blocking.URGENT : Blocking.ORDINARY;
         });
     }
 

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -118,12 +119,36 @@ class FailureIsolationTest {
         queue.submitChange("dependent", "y/other", "1");
         queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("bad"), isUrgent, "ada"));
         queue.runBuilds("bad", "dependent");
+        runUntilIsolated();
+        queue.advanceLanderClock(Duration.ofMinutes(isUrgent ? 15 : 0));
         runUntilRequeued("bad");
         queue.runBuilds("dependent", "bad");
+        runSteps(10);
+        queue.advanceLanderClock(Duration.ofMinutes(5));
         queue.runLander();
 
         queue.assertLanded("dependent");
         queue.assertFailed("bad", FailureReason.PUSH_REJECTED, "aborted by hook");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsAnUrgentChangeFirstInABriefFreezeOrInAPause(boolean isPaused) throws IOException {
+        queue.remote.installHook("reference-transaction", TRANSACTION_HOOK.formatted("true"));
+        queue.submitChange("hotfix", "y/hotfix", "1");
+        queue.submitChange("feature", "y/feature", "1");
+        queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("hotfix"), true, "ada"));
+        if (isPaused) {
+            queue.applyCommand(new Control.PauseLanding("incident", "ada", true));
+        }
+        queue.runBuilds("hotfix");
+        runUntilIsolated();
+        queue.advanceLanderClock(Duration.ofMinutes(isPaused ? 60 : 10));
+        runSteps(4);
+        queue.remote.installHook("reference-transaction", "");
+        queue.runLander();
+
+        queue.assertLanded("hotfix");
     }
 
     @Test
@@ -251,6 +276,14 @@ class FailureIsolationTest {
         queue.submitChange("bad", "y/bad", "1");
         queue.submitChange("after", "z/after", "1");
         queue.runBuilds("before", "bad", "after");
+    }
+
+    private void runUntilIsolated() {
+        assertThat(Stream.generate(queue::runStep)
+                        .limit(10)
+                        .anyMatch(result -> String.valueOf(queue.getMainline().getRemoteError())
+                                .contains("cannot land")))
+                .isTrue();
     }
 
     private void runUntilRequeued(String id) {

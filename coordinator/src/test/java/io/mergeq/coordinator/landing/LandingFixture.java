@@ -88,6 +88,7 @@ final class LandingFixture implements LandingQueue {
 
     private final Path directory;
     private FailureAttribution attribution;
+    private Duration landerClockOffset = Duration.ZERO;
     private long nowMs;
 
     private final Mirror workerMirror;
@@ -170,7 +171,7 @@ final class LandingFixture implements LandingQueue {
                 this,
                 repositoryDecorator.apply(new GitLandingRepository(
                         mirror, new MainlineInspector(mirror, analyzer, history::findChange), options)),
-                () -> Instant.ofEpochSecond(timeS.incrementAndGet()),
+                () -> Instant.ofEpochSecond(timeS.incrementAndGet()).plus(landerClockOffset),
                 options.minPushInterval(),
                 check,
                 new FenceGuard(this, mirror, options, "own"),
@@ -235,6 +236,10 @@ final class LandingFixture implements LandingQueue {
     /** Runs {@code action} once, after the lander has computed its next command and before that is applied. */
     void runBeforeNextCommand(Runnable action) {
         actionBeforeNextCommand = action;
+    }
+
+    void advanceLanderClock(Duration duration) {
+        landerClockOffset = landerClockOffset.plus(duration);
     }
 
     Lander.StepResult runStep() {
