@@ -49,6 +49,12 @@ random histories; its oracle treats a commit as assignments to a map, and perfor
 that time failed, and seeds 2, 4, 5, 6 and 7 of the first 8. A first run of 60 seeds against the new code reported two duplicated
 log entries. Both were the test's fault: it sorted the log at every commit, which moved lines.
 
+That oracle repeats the rules for own commits, so `ProvenanceOracle` was added. It knows only which branches landed and which values the
+mainline had. Each value that a landing writes must come from a commit that never landed, or whose landing was undone, and each edit of a
+new commit must arrive. The test also asserts that its seeds cover every kind of history. On 7c3a4259, seeds 2 and 4 of the four in CI fail,
+and with only the new oracle so do seeds 5, 6 and 7: for a dropped edit, a repeated one and a duplicated function. On the new code, 27 of 28
+seeds passed. The other reported a real conflict as a false one, because the first oracle measured distance by index and ignored absent functions.
+
 Three expectations were wrong and were replaced. Two methods of `LandedContentTest` required a pending child to undo its parent's
 revert. `MergeDifferentialTest` took `git merge` as the oracle for a stack child, which brought back a reverted edit that the parent
 had cherry-picked; it now compares with the cherry-pick of the child's commit.
@@ -60,22 +66,34 @@ A second model reviewed the first version on the real system, and found three re
 
 ## Cost
 
-Medians of 20 changes in milliseconds, in process, on a repository of a few files. The versions alternated on 5 cores of a machine
-with a load average of 60 to 80. A landing includes the lander's next poll. The fixes after the first review are not included.
+Medians of 20 changes in milliseconds, in process, on a repository of a few files. The versions alternated on 4 cores of a shared machine
+with a load average of 18 to 53, so differences below a third are noise. A landing includes the lander's next poll.
 
-| | 7c3a4259 | New |
+| | 7c3a4259 | Release 0.5 |
 | --- | --- | --- |
-| Submission of an independent branch | 114, 107, 106 | 130, 134, 138 |
-| Its landing | 214, 207, 205 | 216, 216, 230 |
-| Submission of a branch that continues after up to 19 landings of one file | 142, 143, 128 | 232, 269, 271 |
-| Its landing | 234, 231, 213 | 367, 388, 370 |
+| Submission of an independent branch | 99, 145, 151 | 159, 169, 147 |
+| Its landing | 192, 269, 283 | 325, 390, 320 |
+| Submission of an independent branch after a force-push | 110, 145, 133 | 252, 170, 147 |
+| Its landing | 197, 279, 239 | 498, 351, 308 |
+| Submission of a branch that continues after up to 19 landings of one file | 133, 154, 157 | 283, 298, 264 |
+| Its landing | 226, 269, 262 | 499, 537, 503 |
+
+An earlier measurement, of the five first rules alone, gave 110 against 135 ms for an independent submission, and 210 against 220 ms for its landing.
 
 Each landing now reads the mainline since the oldest fork point of its changes. For a branch with landed commits, both steps also
 compare the paths of every later commit. Large repositories were not measured. A landed commit grows by 56 bytes per own commit.
 
-In random histories, whose branches often undo their parents' edits, 40 of 748 submissions were refused, also before those fixes:
-19 by rule 4 (135 branches with merges were accepted), 9 for a reverted landing that a restore had lost, 3 for a reverted commit
-below a landed one, 1 for a removed landing, and 8 for reasons that release 0.4 has too. Rule 5 failed 4 changes, and 293 landed.
+Random histories undo edits, revert and force-push far more often than a team does. In 28 of them, 80 of 609 submissions were refused,
+rule 5 failed 2 changes, and 228 landed.
+
+| Refusals | Reason |
+| --- | --- |
+| 47 | A commit of a landed change that a force-push removed. Every later commit on such a branch counts again |
+| 19 | Rule 4; 89 branches with merges were accepted |
+| 13 | A reverted commit: 6 that a restore had lost, 6 partly applied again, and 1 below a landed one |
+| 1 | Two pending parents, as in release 0.4 |
+
+No branch was refused for a new reason unless it had a merge, or a reverted or removed commit.
 
 On three coordinators whose leader was killed, stopped and paused during pushes, two runs of 90 s landed 55 changes correctly. So did
 a rolling upgrade from 7c3a4259 with 42 landings, and a restore of its backup.

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Predicts what a landing must do, from its own record of the mainline's steps. It performs no merge. */
@@ -133,7 +134,7 @@ final class ContentOracle {
                                 && !Collections.disjoint(step.sources(), ownCommits));
     }
 
-    /** Returns whether {@code tip} differs from the base within two functions of an own edit. */
+    /** Returns whether {@code tip} differs from the base within two functions of an own edit, or next to it. */
     boolean mayConflict(Commit head, Set<String> ownCommits, Commit tip) {
         OwnDiff diff = computeOwnDiff(head, ownCommits);
         Map<Element, String> base = new HashMap<>(head.state());
@@ -145,7 +146,13 @@ final class ContentOracle {
                 .anyMatch(key -> otherKeys.stream()
                         .anyMatch(other -> other.file().equals(key.file())
                                 && (Math.min(key.index(), other.index()) == ModelRepository.PATH_INDEX
-                                        || Math.abs(key.index() - other.index()) <= 2)));
+                                        || Math.abs(key.index() - other.index()) <= 2
+                                        || areAdjacent(key, other, base))));
+    }
+
+    private static boolean areAdjacent(Element first, Element second, Map<Element, String> state) {
+        return IntStream.range(Math.min(first.index(), second.index()) + 1, Math.max(first.index(), second.index()))
+                .allMatch(index -> state.get(new Element(first.file(), index)) == null);
     }
 
     private OwnDiff computeOwnDiff(Commit head, Set<String> ownCommits) {
