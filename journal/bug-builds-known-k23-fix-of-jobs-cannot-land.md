@@ -21,3 +21,4 @@ If it fails there twice, the new command decides. Such a change gains nothing by
 
 Test: `JobRepairTest`. A model, as reviewer, found that the first version kept `MERGEQ_CHANGE_ID` in that run, so a change could remove a job that examines changes.
 Cost: up to four commands in one such build. A worker on which only that job is broken also lets its repair pass. A job whose labels no worker has never runs, so its repair needs such a worker or a direct push.
+Waiving such a job was rejected, because a platform that is merely down looks the same. Expected failure: `known-bugs/builds-repair-of-unstaffed-job.py`.

@@ -21,5 +21,5 @@ Models, as testers of release 0.4, left these suspicions untried.
 ## A module that a remote artifact depends on
 
 A managed module with another organization's group id, which is how a patched library looks, now affects every module that uses a remote artifact
-(`RecipesIT.mavenModuleThatReplacesALibraryAffectsTheUsersOfRemoteArtifacts`). A module of the project's own group still has to be declared.
+(`RecipesIT.mavenModuleThatReplacesALibraryAffectsTheUsersOfRemoteArtifacts`). A module of the project's own group still has to be declared, which that test shows as an expected failure.
 Two complete fixes were rejected by reasoning. Treating every managed module so would make all changes of a typical project conflict. Resolving the dependency tree would need the network for each submission.

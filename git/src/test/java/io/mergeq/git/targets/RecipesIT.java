@@ -299,6 +299,12 @@ class RecipesIT {
         writePom("plain", "plain", "");
 
         assertThat(listAffectedTargets("maven", "patched/src/A.java")).containsExactlyInAnyOrder("patched", "app");
+
+        // An open bug: see journal/leads-builds.md.
+        writePom("patched", "patched", "");
+        assertThat(listAffectedTargets("maven", "patched/src/A.java"))
+                .as("expected to fail")
+                .doesNotContain("app");
     }
 
     private void writeJarPom(String module, String parent, String parentPath, String content) throws IOException {
