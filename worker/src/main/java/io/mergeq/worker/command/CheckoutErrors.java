@@ -19,7 +19,7 @@ final class CheckoutErrors {
 
     private static final Pattern TEMPORARY_ERROR = Pattern.compile(
             "(?i)\\b(408|429|5\\d\\d)\\b|server error|fatal error|rate limit|too many requests|connection|connect to|"
-                    + "unreachable|no route|timed? ?out|received nothing|too slow|temporar|hung up|\\bEOF\\b|empty reply|broken pipe");
+                    + "unreachable|no route|resolve host|no such host|server misbehaving|timed? ?out|received nothing|too slow|temporar|hung up|\\bEOF\\b|empty reply|broken pipe");
 
     private CheckoutErrors() {}
 
