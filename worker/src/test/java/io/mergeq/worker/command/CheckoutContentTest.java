@@ -297,12 +297,7 @@ class CheckoutContentTest {
     @ParameterizedTest
     @CsvSource({"200, failed", "404, failed", "403, lost", "503, cancelled"})
     void onlyAMissingLfsObjectFailsTheBuild(int batchStatus, String expectedResult) throws IOException {
-        assumeTrue(
-                remote.getRemoteGit()
-                                .runUnchecked("", List.of("lfs", "version"))
-                                .exitStatus()
-                        == 0,
-                "git-lfs is not installed");
+        requireGitLfs();
         String hash = "1".repeat(64);
         byte[] body = "{'objects':[{'oid':'%s','size':1,'error':{'code':404,'message':'Not Found'}}]}"
                 .formatted(hash)
@@ -362,12 +357,7 @@ class CheckoutContentTest {
         remote.pushToMainline(Map.of(".gitattributes", "*.bin filter=lfs -text\n"));
         String pointer =
                 "version https://git-lfs.github.com/spec/v1\noid sha256:" + hash + "\nsize " + content.length() + "\n";
-        assumeTrue(
-                remote.getRemoteGit()
-                                .runUnchecked("", List.of("lfs", "version"))
-                                .exitStatus()
-                        == 0,
-                "git-lfs is not installed");
+        requireGitLfs();
         try (ExecutorFixture fixture = createFixture("git status -s; cat a.bin")) {
             assertThat(runBuild(fixture, remote.createBranch("a", Map.of("a.bin", pointer))))
                     .endsWith(" + a\n" + content + "mergeq: passed\n");
@@ -379,12 +369,7 @@ class CheckoutContentTest {
 
     @Test
     void fetchesLfsFilesFromTheServerThatTheMainlineNames() throws IOException {
-        assumeTrue(
-                remote.getRemoteGit()
-                                .runUnchecked("", List.of("lfs", "version"))
-                                .exitStatus()
-                        == 0,
-                "git-lfs is not installed");
+        requireGitLfs();
         String hash = Hashing.sha256().hashString("x\n", UTF_8).toString();
         String storeUrl = new TestRemote(directory.resolve("store")).getUrl();
         Path store = Path.of(storeUrl, "lfs/objects", hash.substring(0, 2), hash.substring(2, 4));
@@ -401,6 +386,15 @@ class CheckoutContentTest {
             remote.pushToMainline(settings);
             assertThat(runBuild(fixture, file)).endsWith("\nx\nmergeq: passed\n");
         }
+    }
+
+    private void requireGitLfs() throws IOException {
+        assumeTrue(
+                remote.getRemoteGit()
+                                .runUnchecked("", List.of("lfs", "version"))
+                                .exitStatus()
+                        == 0,
+                "git-lfs is not installed");
     }
 
     private GitChange createListedSubmoduleChange(TestRemote library, String url) throws IOException {
