@@ -454,6 +454,11 @@ In the rehearsal, a coordinator shared its one core with 25 workers and was demo
 - GitHub, hints, the web page, and sessions across a restore.
 - `fault-tests/run` other than `load`, the planted bugs, and the models.
 
+## The boundary of a restore
+
+Since release 0.5, the events of a restore have the backup's time. The checker divided the log by the time at which the old cluster stopped, and so reported over 500 false violations in `restore`.
+It now ends the restored events at the restore's placeholder session. Both records then passed, with every other check unchanged. A second reader, a model, found it as strict.
+
 ## Audit of every scenario
 
 A seventh model, which wrote none of mergeq, ran every scenario in every mode on one commit. It added three scenarios that combine required jobs with other

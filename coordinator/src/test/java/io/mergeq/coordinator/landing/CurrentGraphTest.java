@@ -37,6 +37,22 @@ class CurrentGraphTest {
     }
 
     @Test
+    void buildsTwoChangesTogetherThatNameOneTargetDifferently() throws IOException {
+        new BranchFixture(queue).submitNewBranch("earlier", "main", Map.of("x/earlier", "1"));
+        queue.targetCommand = Optional.of("sed 's,name: ,name: ./,' .mergeq/targets.yaml");
+        queue.replaceLeader();
+        BranchFixture branches = new BranchFixture(queue);
+        branches.submitNewBranch("later", "main", Map.of("x/later", "1"));
+        assertThat(queue.getChange("later").hasDependencies()).isFalse();
+
+        branches.buildAndLand("earlier", "later");
+        queue.assertLanded("later");
+
+        branches.buildAndLand("earlier");
+        queue.assertLandedAsBuilt("earlier");
+    }
+
+    @Test
     void rebuildsAnEditThatAChainOfConcurrentLinksReaches() throws IOException {
         BranchFixture branches = new BranchFixture(queue);
         submitLink(branches, "first", "x/config", "../y/config");
