@@ -14,7 +14,7 @@ Suspicions that models raised by reading the code, and what became of each.
 | `restore` uses its machine's clock, deletes its input, matches a commented id, or leaves an empty queue when killed | Fixed: [clock](bug-ops-restore-clock-moves-queue-time.md), [input](bug-ops-restore-deletes-its-input.md), [id](bug-ops-restore-keeps-commented-cluster-id.md), [kill](bug-ops-interrupted-restore-starts-empty-queue.md) |
 | A comment after `[` breaks an edit | [Fixed](bug-ops-comment-breaks-add-coordinator.md) |
 | A repeated `replace-coordinator` adds a second learner | [Fixed](bug-ops-interrupted-add-coordinator.md) |
-| A repeated `rotate-token` skips the node that it had stopped | Real. The file `restarting` names that node. No test |
+| A repeated `rotate-token` skips the node that it had stopped | Real. The file `restarting` names that node. It was tried once on real processes, and has no test |
 | `connect` and `disconnect` rewrite whole files | They use the same `ConfigEditor` as [`rotate-token`](bug-ops-rotate-token-moves-data-directory.md) |
 | `rotate-token finish` without `begin` says that a secret has become invalid | Real. It now says that none was removed |
 | `add-worker` resets a worker, and `add-coordinator` omits subdirectories | Fixed: [worker](bug-ops-token-replacement-resets-worker.md), [coordinator](bug-ops-added-coordinator-lacks-signing-key.md) |

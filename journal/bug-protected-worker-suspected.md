@@ -1,0 +1,10 @@
+# `FaultScheduleIT` failed on an overloaded machine (not reproduced)
+
+Found by a model. The protected worker was suspected. No log of that run remains, and two runs at a load of about 100 on 32 cores had no such suspicion. The test is unchanged.
+
+The test divides the suspicion timeout by 10, to 1 s, but not the worker's heartbeat interval of 0.5 s or the 2 s after which it leaves a silent coordinator. By reading, two things then suffice:
+
+- The worker, or the follower that relays its heartbeats, does not run for about 1 s while the leader does.
+- An election lasts over 2 s, so the worker moves to the killed coordinator, which listens again but cannot renew yet. The schedule resets that connection only until the restart begins.
+
+Both are correct suspicions of a silent worker. With the default of 10 s, neither causes one.
