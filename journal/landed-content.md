@@ -96,7 +96,8 @@ rule 5 failed 2 changes, and 228 landed.
 No branch was refused for a new reason unless it had a merge, or a reverted or removed commit.
 
 On three coordinators whose leader was killed, stopped and paused during pushes, two runs of 90 s landed 55 changes correctly. So did
-a rolling upgrade from 7c3a4259 with 42 landings, and a restore of its backup.
+a rolling upgrade from 7c3a4259 with 42 landings, and a restore of its backup. With all six rules, a run of 100 s landed 45 changes
+correctly and refused no branch, and a rolling upgrade with stacks pending landed 34 and refused none of 45.
 
 ## Undecidable
 

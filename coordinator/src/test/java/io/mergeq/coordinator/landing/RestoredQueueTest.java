@@ -175,6 +175,23 @@ class RestoredQueueTest {
         assertThat(history.landBranch("copy")).isEqualTo(FEATURE);
     }
 
+    /** An open bug: see "Undecidable" in journal/landed-content.md. */
+    @Test
+    void omitsForgottenSquashedParentThatForcePushRemoved() throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        LandingFixture.Backup backup = queue.createBackup();
+        history.landNewBranch("leak", "main", FEATURE);
+        history.moveMainline(oldTip);
+        backup.restoreQueue();
+        history.pushCommit("child", "leak", CHILD);
+
+        Map<String, String> edits = history.landBranch("child");
+
+        assertThatThrownBy(() -> assertThat(edits).isEqualTo(CHILD))
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
+    }
+
     private void landChange(String id, boolean oldRelease) throws IOException {
         if (oldRelease) {
             history.landAsOldRelease(id);
