@@ -155,6 +155,9 @@ final class Reconciler {
                                 pullRequest, approvers, selectEqualAttempt(pullRequest, previous, baseChangeId)))
                         .or(() -> describeContainingEntry(pullRequest))
                         .or(() -> copyLfsObjects(pullRequest));
+        if (unmetCondition.isEmpty() && stacks.awaitsRecordOfPush(pullRequest)) {
+            return Outcome.INCOMPLETE;
+        }
         Optional<String> refusal = unmetCondition.or(() -> {
             PullRequestOrigin origin = new PullRequestOrigin(
                     pullRequest.number(),

@@ -7,6 +7,8 @@ import com.google.common.cache.LoadingCache;
 import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.core.queue.ChangeId;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class StackResolver {
     private static final int MAX_CACHE_SIZE = 50_000;
 
+    /** After this time, a push counts as lost. */
+    private static final Duration PUSH_RECORD_TIMEOUT = Duration.ofSeconds(15);
+
     private record Approval(BranchRules.Review review, ChangeId parent) {}
 
     private record Head(long number, String commit) {}
@@ -37,6 +42,10 @@ final class StackResolver {
             .maximumSize(MAX_CACHE_SIZE)
             .build(CacheLoader.from(() -> ConcurrentHashMap.newKeySet()));
     private final Cache<Approval, Boolean> verifiedApprovals = createCache();
+
+    private final LoadingCache<Head, Instant> recordDeadlines = CacheBuilder.newBuilder()
+            .maximumSize(MAX_CACHE_SIZE)
+            .build(CacheLoader.from(() -> Instant.now().plus(PUSH_RECORD_TIMEOUT)));
 
     /** Gitea deletes its record of pushes when the base changes, so the start of that record is read beforehand. */
     private final Cache<Head, Long> historyStartsBeforeRetargeting = createCache();
@@ -89,6 +98,19 @@ final class StackResolver {
         Long earlierStart =
                 historyStartsBeforeRetargeting.getIfPresent(new Head(pullRequest.number(), pullRequest.headCommit()));
         return earlierStart != null && history.rewriteTime() <= earlierStart ? earlierStart : history.startTime();
+    }
+
+    /**
+     * Returns whether the host may be about to record the push of the head. Gitea does that after it has moved the head, and the
+     * late record of a force-push would withdraw the change.
+     */
+    boolean awaitsRecordOfPush(PullRequest pullRequest) {
+        PullRequest.HeadHistory history = pullRequest.history().get();
+        return history.endTime() == 0
+                && !history.commitsByTime().isEmpty()
+                && Instant.now()
+                        .isBefore(
+                                recordDeadlines.getUnchecked(new Head(pullRequest.number(), pullRequest.headCommit())));
     }
 
     /** Like {@link AdmissionRules#tryRetarget}, but keeps what the children of {@code pullRequest} need. */

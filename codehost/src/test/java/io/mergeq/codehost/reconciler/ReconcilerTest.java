@@ -475,6 +475,16 @@ class ReconcilerTest {
     }
 
     @Test
+    void lateRecordOfAnEarlierForcePushCancelsNoChange() {
+        InMemoryCodeHost.State pushed = approveChild("main");
+        pushed.history = new PullRequest.HeadHistory(0, 1, 0, new TreeMap<>(Map.of(1L, "earlier")));
+        reconcileAfterFailover(2);
+        pushed.history = new PullRequest.HeadHistory(6, 6, Long.MAX_VALUE);
+        reconcileAfterFailover(2);
+        assertThat(queue.entriesById.values()).hasSize(2).allMatch(QueueEntry::isPending);
+    }
+
+    @Test
     void unsupportedRuleStopsLandingAndAdmissionButCancelsNothing() {
         host.unsupportedRules.add("the rule workflows");
         assertThatThrownBy(() -> review.findBlockedChanges(List.of(FIRST))).hasMessageContaining("the rule workflows");
