@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
+import io.mergeq.codehost.Json;
 import io.mergeq.config.LandingConfig;
 import java.time.Duration;
 import java.util.Base64;
@@ -31,6 +32,9 @@ final class GiteaMessages {
         this.template = Suppliers.memoizeWithExpiration(
                 () -> api.repository
                         .findJson("/contents/.gitea/default_merge_message/" + method.name() + "_TEMPLATE.md")
+                        // An empty response must not pass for an empty template.
+                        .filter(file ->
+                                !Json.requireValue(file, "/type").asText().equals("dir"))
                         .map(file -> new String(
                                 Base64.getMimeDecoder()
                                         .decode(file.path("content").asText()),

@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
 import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.PullRequest;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -77,9 +79,7 @@ final class GiteaReader {
         String headCommit = pull.at("/head/sha").asText();
         String headBranch = findHeadBranch(pull);
         Supplier<PullRequest.BaseBranch> base = startRead(() -> readBaseBranch(pull.path("base")));
-        Supplier<List<JsonNode>> statuses = headCommit.isEmpty()
-                ? List::of
-                : startRead(() -> api.listPages("/commits/" + headCommit + "/status", "/statuses"));
+        Supplier<List<JsonNode>> statuses = headCommit.isEmpty() ? List::of : startRead(() -> readStatuses(headCommit));
         Supplier<GiteaTimeline> timeline = Suppliers.memoize(() -> GiteaTimeline.readTimeline(api, number));
         boolean labelled = open && Json.containsName(pull.path("labels"), label);
 
@@ -121,6 +121,15 @@ final class GiteaReader {
                                 status.path("description").asText(),
                                 status.path("target_url").asText()))
                         .orElse(null));
+    }
+
+    /** An update moves a status to another page. It is then missing, and one of its neighbors is repeated. */
+    private List<JsonNode> readStatuses(String commit) {
+        List<JsonNode> statuses = api.listPages("/commits/" + commit + "/status", "/statuses");
+        if (Set.copyOf(statuses).size() < statuses.size()) {
+            throw new CodeHostException("the statuses of commit " + commit + " changed between two pages");
+        }
+        return statuses;
     }
 
     /** Reads the reviews before {@code timeline}, so that it holds their events. An empty list must agree with it. */

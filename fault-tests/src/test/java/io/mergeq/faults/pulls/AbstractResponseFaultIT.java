@@ -38,7 +38,7 @@ abstract class AbstractResponseFaultIT {
     Path root;
     TestHost server;
     TestRepository repository;
-    private ResponseFaultProxy proxy;
+    ResponseFaultProxy proxy;
 
     abstract TestHost startHost(Path directory) throws IOException;
 

@@ -109,6 +109,28 @@ class GiteaClientIT extends AbstractResponseFaultIT {
     }
 
     @Test
+    void statusThatMovesBetweenTwoPagesIsNotSkipped() throws IOException {
+        long number = openPullRequest("paged", true);
+        CodeHost client = createClient();
+        String commit = readPullRequest(client, number).headCommit();
+        for (int index = 0; index < 50; index++) {
+            gitea.sendAsAdministrator(
+                    "POST", "/statuses/" + commit, Map.of("context", "job-" + index, "state", "success"));
+        }
+        proxy.setRequestListener(url -> {
+            if (url.contains("/status?") && url.endsWith("page=2")) {
+                gitea.setRequiredCheck(commit, false);
+            }
+        });
+        try {
+            assertThatThrownBy(() -> readPullRequest(client, number)).hasMessageContaining("between two pages");
+        } finally {
+            proxy.setRequestListener(url -> {});
+        }
+        assertThat(findUnmetRequirement(client, number).orElse("")).endsWith("has failed");
+    }
+
+    @Test
     void pullRequestStopsQualifyingAsSoonAsItsBranchIsDeleted() throws IOException {
         long number = openPullRequest("removed", true);
         // Without this hook, Gitea never closes the pull request.

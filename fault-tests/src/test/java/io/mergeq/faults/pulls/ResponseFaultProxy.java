@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -50,6 +51,7 @@ final class ResponseFaultProxy implements AutoCloseable {
     private final Multiset<String> countsByKind = ConcurrentHashMultiset.create();
     private volatile Fault fault = Fault.ERROR;
     private volatile boolean replacesEachKind;
+    private volatile Consumer<String> requestListener = url -> {};
 
     ResponseFaultProxy(URI target) {
         this.target = target;
@@ -83,6 +85,11 @@ final class ResponseFaultProxy implements AutoCloseable {
         return countsByKind.elementSet();
     }
 
+    /** Passes the URL of each later request to {@code listener} before it is forwarded. */
+    void setRequestListener(Consumer<String> listener) {
+        requestListener = listener;
+    }
+
     /** Returns whether the scheduled fault has occurred. */
     boolean cancelFault() {
         return remainingCount.getAndSet(-1) < 0;
@@ -112,6 +119,7 @@ final class ResponseFaultProxy implements AutoCloseable {
     }
 
     private void forwardRequest(Context context) throws IOException, InterruptedException {
+        requestListener.accept(context.fullUrl());
         Fault applied = selectFault(context);
         if (applied == Fault.ERROR || applied == Fault.NOT_FOUND) {
             context.status(applied == Fault.ERROR ? 500 : 404);
