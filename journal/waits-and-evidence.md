@@ -63,12 +63,12 @@ A second variant ends the breakage without a fix. With `-Dliveness.rulesVersion=
 
 ## Cost
 
-Each row compares release 0.4 with these rules on paired seeds from 9,001. The goal of 100 seeds was not reached. Times are geometric means in minutes,
+Each row compares release 0.4 with commit 289743de on the paired seeds 9,001 to 9,100. Times are geometric means in minutes,
 with the relative change and its standard error. False rejections are means per run, with the standard error of their difference.
 
 | Profile | Seeds | p50 | p99 | p95 time to fail | False rejections |
 | --- | --- | --- | --- | --- | --- |
-| `peak` | 81 | 37.0 to 37.9, +2.3% (0.2) | 51.5 to 56.7, +10.2% (0.9) | 47.6 to 50.8, +6.7% (0.6) | 0.56 to 0.49 (0.04) |
-| `mixed` | 81 | 33.4 to 33.5, +0.2% (0.7) | 53.7 to 54.5, +1.6% (1.4) | 51.5 to 51.5, +0.1% (2.1) | 0.79 to 0.68 (0.09) |
+| `peak` | 100 | 37.0 to 37.8, +2.2% (0.2) | 51.2 to 56.0, +9.3% (0.8) | 47.5 to 50.4, +6.3% (0.5) | 0.54 to 0.49 (0.03) |
+| `mixed` | 100 | 32.8 to 33.0, +0.4% (0.6) | 53.0 to 54.1, +2.0% (1.2) | 50.4 to 50.9, +0.9% (1.7) | 0.78 to 0.65 (0.07) |
 
-The changes were not measured one by one. The likely cause of the cost on `peak` is the stricter evidence: refuted failures no longer count, and a check must not pass before the failure ends.
+On `mixed`, 4.84 intermittent defects landed per run before, and 4.69 after (0.13). The changes were not measured one by one. The likely cause of the cost on `peak` is the stricter evidence: refuted failures no longer count, and a check must not pass before the failure ends.

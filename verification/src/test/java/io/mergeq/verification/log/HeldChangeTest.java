@@ -1,6 +1,7 @@
 package io.mergeq.verification.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.command.Command;
@@ -62,6 +63,15 @@ class HeldChangeTest {
         holdProviders(heldCount, tree -> tree.contains("consumer"));
 
         assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("consumer");
+    }
+
+    @Test
+    void defectiveChangeFailsWhileThreeEarlierOnesAreHeld() {
+        holdProviders(3, tree -> tree.contains("consumer"));
+
+        assertThatThrownBy(() -> assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("consumer"))
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
     }
 
     @ParameterizedTest
