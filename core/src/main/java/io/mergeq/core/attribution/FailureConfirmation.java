@@ -100,11 +100,13 @@ public final class FailureConfirmation {
                         || streamRepeatedFailures(baseline).anyMatch(failure -> ranOnTrustedWorker(failure, baseline)));
     }
 
-    /** Returns whether the checks that cover the deferred failure are of no use, because no active worker can confirm it. */
-    public boolean lacksConfirmingWorker() {
+    /** Returns whether the checks that cover the deferred failure are of no use, because no active worker can confirm it.
+     * Only the job that failed last is confirmed, so this is false for any other {@code job}. */
+    public boolean lacksConfirmingWorker(@Nullable String job) {
         List<Baseline> baselines = listBaselines(state.attribution.passedChecks);
         return change.isFailureDeferred()
                 && !baselines.isEmpty()
+                && Objects.equals(job, getLatestJob())
                 && findTrustedWorkers(baselines).isEmpty()
                 && !isConfirmed();
     }

@@ -38,6 +38,8 @@ final class BaselineChecks implements Monitor {
     /** The {@code targets} of {@code failure} that need a check. */
     private record UncheckedFailure(BuildFailure failure, List<String> targets) {}
 
+    private record ChangeJob(PendingChange change, @Nullable String job) {}
+
     private final QueueView queue;
     private final AttributionView attribution;
     private final FailureIndex failures;
@@ -139,14 +141,14 @@ final class BaselineChecks implements Monitor {
         List<AttributionCheck> usableChecks = Stream.concat(
                         runningChecks.stream(), attribution.getPassedChecks().stream())
                 .toList();
-        Map<PendingChange, Boolean> lacksWorkerByChange = new HashMap<>();
+        Map<ChangeJob, Boolean> lacksWorkerByJob = new HashMap<>();
         List<UncheckedFailure> unchecked = new ArrayList<>();
         failures.streamFailures().forEach(failure -> {
             PendingChange change = failure.build().getHead();
             boolean lacksWorker = change.isFailureDeferred()
-                    && lacksWorkerByChange.computeIfAbsent(
-                            change,
-                            unused -> queue.getFailureConfirmation(change).lacksConfirmingWorker());
+                    && lacksWorkerByJob.computeIfAbsent(
+                            new ChangeJob(change, failure.getJob()),
+                            unused -> queue.getFailureConfirmation(change).lacksConfirmingWorker(failure.getJob()));
             Collection<AttributionCheck> countedChecks = lacksWorker ? runningChecks : usableChecks;
             if (countedChecks.stream().noneMatch(failure::isCoveredBy)
                     && VerdictRules.findEligiblePass(change) == null
