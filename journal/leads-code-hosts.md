@@ -13,7 +13,7 @@ Models that read the code suspected these faults. Nothing ran against the real G
 | `?` and `[...]` in Gitea's check patterns miss characters outside ASCII | The names were encoded as file names for Java's glob matcher, so a failed check could go unmatched. Patterns are now translated to regular expressions | `GiteaRulesTest` |
 | A wrong `[]` lifts a dependency, or hides a use of a branch | An empty array now counts only if it is repeated or has a total of 0. This costs a second request for each empty list on GitHub | `JsonClientTest`, and the fault `EMPTY_ARRAY` |
 | `merge=union` hides a restored line from the check of an approved diff | See [the account](bug-pulls-squash-lands-unshown-revert.md) | `ApprovedDiffTest.unionMergeDoesNotHideARestoredLine` |
-| A fork's LFS objects are not copied after the repository is renamed | The copy used the configured name, and follows no redirect. It now uses the name in the pull request | None; it was found by reading, and no run has confirmed it |
+| A fork's LFS objects are not copied after the repository is renamed | The copy used the configured name, and follows no redirect. It now uses the name in the pull request | None. In one run on Gitea such a pull request was queued, but its builds, which use the former URL, had not ended after 60 s. That is not explained |
 | A status that is updated between two pages is skipped on Gitea | The read now fails if an element is repeated, and is retried | `GiteaClientIT.statusThatMovesBetweenTwoPagesIsNotSkipped` |
 | One `{}` in place of Gitea's message template | It was cached as an empty template, so landings had the subject `refs/pull/N/head`. It is now an error | `ClusterResponseFaultIT` showed it, and has not run since |
 
@@ -34,8 +34,8 @@ Models that read the code suspected these faults. Nothing ran against the real G
 
 | Lead | Outcome |
 | --- | --- |
-| Required jobs with pull requests | A tester saw the failure comment of a required job on Gitea, without a find |
-| Shadow mode on GitHub | Only its lookup of merged pull requests is tested; no cluster has run in this mode |
+| Required jobs with pull requests | On Gitea, a pull request added two jobs. Of the next two, one failed in its job with the right comment, and the other landed |
+| Shadow mode on GitHub | Against a mock, a squash, a rebase, a direct push, a breakage and its fix each got the right outcome, without a write |
 | Repeated and reordered webhooks | `GiteaIT`, `GitHubIT` and the benchmark lose a third and repeat a third, with random delays. By reading, a late repetition of the webhook of an empty approval can dismiss that user's later approval of the same commit, which only withholds a landing |
 | `writersOnly` omits approvals by Apps | Not decidable without the real GitHub. An omitted approval only withholds a landing |
 | A retargeting costs a child its approvals on GitHub | Not decidable either. mergeq reads the reviews again after it, and the child then waits for a new approval |
