@@ -512,3 +512,21 @@ On that commit, the fault simulation passed seeds 5,700,001 to 5,700,300 without
 - Force-pushes to the mainline, build timeouts, submodules, LFS, hints, GitHub and the web page.
 - TLS, separate machines, power loss, full or corrupt disks, and the JVM's optimizing compiler.
 - `fault-tests/run`, the planted bugs, and the models.
+
+## Part of the audit on release 0.5
+
+These ran on `98e4f8d1` with seed 1, in every mode, beside other clusters at a load of 40 to 100.
+
+| Scenario | Result |
+| --- | --- |
+| `upgrade-from-0.2`, git mode, seed 57 | Passed with unchanged limits. On release 0.4 its backlog took 228 s, against 180 s |
+| `crashes`, `partitions`, `membership`, `suspects`, `incidents`, `required-jobs`, `shadow`, `limits`, `ci-jobs`, `rotation`, `link-faults` | Passed |
+| `restore` | Failed for [a fault of the checker](#the-boundary-of-a-restore). Both records pass the corrected one |
+| `pull-requests` | Failed: [a late record of a force-push cancelled a change](bug-pulls-late-force-push-record-cancels.md). Fixed, not repeated |
+| `urgency` | Failed in simulated mode: [a suspect was released late](bug-verdict-suspect-waits-for-urgent-changes.md). Fixed, not repeated |
+| `five-coordinators`, `upgrade-from-0.3`, `restore-with-jobs`, `incidents-with-jobs`, `ci-platforms` | Not run |
+
+`fault-tests/run git` failed on that commit, because [a hanging change got no verdict](bug-verdict-hang-gets-no-verdict-under-faults.md), and passed once after the fix. On release 0.4 it had failed because a hold reversed a conflict.
+
+The run with 1,000 workers has not been repeated. A rehearsal on one machine, with 10 workers and an hour of `peak` at speedup 30, drained and passed `verify --strict`
+through a leader's kill, the loss of one worker and 20 s without a quorum.

@@ -8,3 +8,5 @@ it conflicted with both.
 **Fix.** `StackMerger` merges the ancestors first, once per stack.
 
 **Test.** `RevertedContentTest.holdsStackChildThatEditsRemovedFileAndFileOfItsParent`.
+
+**Still open, by reading.** A child that is submitted while its parent is held as `rewrite_conflict` fails at once as `merge_conflict`. No test shows it.

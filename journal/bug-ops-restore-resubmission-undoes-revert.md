@@ -11,3 +11,5 @@ Any final change with its id counted as a record: the failure of the repeated pa
 now says not to repeat changes that failed.
 
 **Test.** `RestoredQueueTest.repeatedSubmissionsOfStackDoNotUndoRevertOfParent`.
+
+**Still open.** If the parent landed before the backup and was reverted after it, repeating a child that had failed lands the parent again. The manual says not to repeat failed changes. No test shows it.

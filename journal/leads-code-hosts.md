@@ -47,3 +47,5 @@ Models that read the code suspected these faults. Nothing ran against the real G
 
 `ClusterResponseFaultIT` passed on GitHub's test server. Its one run on Gitea failed, for the template above and in one scenario. There, both early attempts to retarget a child met a fault,
 so the parent was merged first. The child was then approved against the merged branch, and its status asked for a new approval, which the scenario does not give. Nothing unqualified landed.
+
+The subject of an AGit pull request still differs from the merge button's, because Gitea's API omits its topic.
