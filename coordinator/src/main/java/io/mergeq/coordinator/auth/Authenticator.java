@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks bearer tokens, which are permanent or belong to a session, and issues sessions. It is thread-safe. */
@@ -26,6 +27,8 @@ public final class Authenticator {
 
     private static final Duration REVOCATION_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration DIAGNOSTIC_REVOCATION_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration SIGN_OUT_RETRY_DURATION = Duration.ofSeconds(4);
+    private static final Duration SIGN_OUT_RETRY_INTERVAL = Duration.ofMillis(100);
 
     private final SessionRevocations revocations;
     private final Credentials credentials;
@@ -94,7 +97,11 @@ public final class Authenticator {
                     ErrorCode.INVALID_REQUEST, "the token is permanent and has no session; an operator can revoke it");
         }
         long expiresAtMs = decryptSession(token).expiresAtMs();
-        revocations.revokeSession(SessionCipher.getSessionId(token), expiresAtMs);
+        if (!runWithWaitPermit(() -> tryRevokeSession(SessionCipher.getSessionId(token), expiresAtMs))) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "no majority of the coordinators stored the sign-out, so some may still accept the session");
+        }
         return expiresAtMs;
     }
 
@@ -115,13 +122,29 @@ public final class Authenticator {
                         clock.millis() + SESSION_LIFETIME.toMillis()));
     }
 
-    /** Bounds the threads that wait, so that sessions cannot take those of the probes while the quorum is lost. */
+    /** Retries during an election, because a browser discards the token at once and cannot repeat the request. */
+    private boolean tryRevokeSession(String sessionId, long expiresAtMs) {
+        long deadlineNs = System.nanoTime() + SIGN_OUT_RETRY_DURATION.toNanos();
+        while (!revocations.tryRevokeSession(sessionId, expiresAtMs)) {
+            if (System.nanoTime() - deadlineNs >= 0) {
+                return false;
+            }
+            Uninterruptibles.sleepUninterruptibly(SIGN_OUT_RETRY_INTERVAL);
+        }
+        return true;
+    }
+
     private boolean awaitRevocations(Duration timeout) {
+        return runWithWaitPermit(() -> revocations.awaitCurrentState(timeout));
+    }
+
+    /** Bounds the threads that wait, so that sessions cannot take those of the probes while the quorum is lost. */
+    private boolean runWithWaitPermit(BooleanSupplier quorumCall) {
         if (!Uninterruptibles.tryAcquireUninterruptibly(waitPermits, WAIT_PERMIT_TIMEOUT)) {
             return false;
         }
         try {
-            return revocations.awaitCurrentState(timeout);
+            return quorumCall.getAsBoolean();
         } finally {
             waitPermits.release();
         }

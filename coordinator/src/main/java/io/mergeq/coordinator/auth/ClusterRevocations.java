@@ -57,18 +57,17 @@ final class ClusterRevocations extends RevocationServiceGrpc.RevocationServiceIm
         return revocations;
     }
 
-    void revokeSession(String sessionId, long expiresAtMs) {
+    boolean tryRevokeSession(String sessionId, long expiresAtMs) {
         if (file.getEntries().size() >= MAX_REVOCATION_COUNT) {
             throw new ApiException(
                     ErrorCode.OVERLOADED, MAX_REVOCATION_COUNT + " signed-out sessions have not expired yet");
         }
         Map<String, Long> additions = Map.of(sessionId, expiresAtMs);
         if (!tryStore(additions) || !exchangeWithMajority(additions).join()) {
-            throw new ApiException(
-                    ErrorCode.UNAVAILABLE,
-                    "no majority of the coordinators stored the sign-out, so some may still accept the session");
+            return false;
         }
         Uninterruptibles.sleepUninterruptibly(READ_LEASE);
+        return true;
     }
 
     /** Stores a committed revocation where possible, for a coordinator that restarts and cannot replay its log without a quorum. */

@@ -1,8 +1,6 @@
 package io.mergeq.coordinator.auth;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.mergeq.api.ApiException;
-import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
@@ -58,20 +56,19 @@ public final class LoggedRevocations implements SessionRevocations, AutoCloseabl
     }
 
     @Override
-    public void revokeSession(String sessionId, long expiresAtMs) {
+    public boolean tryRevokeSession(String sessionId, long expiresAtMs) {
         try {
-            if (!acceptsCommand()) {
-                legacy.revokeSession(sessionId, expiresAtMs);
+            if (!acceptsCommand() && !legacy.tryRevokeSession(sessionId, expiresAtMs)) {
+                return false;
             }
             // If the version has risen meanwhile, the imports may have missed the entry.
             if (acceptsCommand()) {
                 commitRevocations(Set.of(sessionId));
                 legacy.copyRevocation(sessionId, expiresAtMs);
             }
+            return true;
         } catch (CompletionException e) {
-            throw new ApiException(
-                    ErrorCode.UNAVAILABLE,
-                    "no majority of the coordinators stored the sign-out, so some may still accept the session");
+            return false;
         }
     }
 

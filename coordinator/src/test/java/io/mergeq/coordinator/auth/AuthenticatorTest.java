@@ -82,6 +82,19 @@ class AuthenticatorTest {
     }
 
     @Test
+    void signOutSucceedsAcrossAnElection() {
+        InMemoryRevocations revocations = new InMemoryRevocations();
+        revocations.remainingFailureCount.set(2);
+        Authenticator follower =
+                new Authenticator(Credentials.of(peerToken, List.copyOf(users.values())), revocations, () -> now);
+        String session = follower.exchangeToken(token.value());
+
+        follower.revokeSession(session);
+
+        assertUnauthenticated(() -> follower.authenticateToken(session));
+    }
+
+    @Test
     void endsASessionWithItsPermanentToken() {
         String session = authenticator.exchangeToken(token.value());
         assertThat(authenticator.authenticateToken(session)).isEqualTo(ALICE);

@@ -9,13 +9,18 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** The revocations of a cluster with one coordinator. */
 public final class InMemoryRevocations implements SessionRevocations {
     final AtomicInteger waitingCount = new AtomicInteger();
+    final AtomicInteger remainingFailureCount = new AtomicInteger();
     volatile CompletableFuture<Boolean> quorum = CompletableFuture.completedFuture(true);
 
     private final Set<String> sessionIds = ConcurrentHashMap.newKeySet();
 
     @Override
-    public void revokeSession(String sessionId, long expiresAtMs) {
+    public boolean tryRevokeSession(String sessionId, long expiresAtMs) {
+        if (remainingFailureCount.getAndDecrement() > 0) {
+            return false;
+        }
         sessionIds.add(sessionId);
+        return true;
     }
 
     @Override
