@@ -41,12 +41,16 @@ final class AddUserCommand implements Callable<Integer> {
         ClusterDirectory directory = directoryOption.requireCluster();
         ClientConfig template = ClientConfig.load(directory.getClientConfigFile());
         Token token = Token.generate();
+        Path file;
         try (FileChannel unused = directory.acquireLock()) {
-            new UserEditor(directory).addUser(new User(name, role, token.computeHash()));
+            UserEditor editor = new UserEditor(directory);
+            editor.requireNewUser(name);
+            // The users files come last, because the command cannot be repeated once all of them have the user.
+            file = ClusterDirectory.writeClientConfig(
+                    new ClientConfig(template.urls(), token, template.tls()),
+                    directory.root().resolve("users").resolve(name));
+            editor.putUser(new User(name, role, token.computeHash()));
         }
-        Path file = ClusterDirectory.writeClientConfig(
-                new ClientConfig(template.urls(), token, template.tls()),
-                directory.root().resolve("users").resolve(name));
         output.printResult(
                 new Result(name, role.toString(), file.toString()),
                 writer -> writer.printf("Added %s %s, with the client configuration %s%n", role, name, file));

@@ -1,7 +1,10 @@
 package io.mergeq.cli.cluster;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.mergeq.cli.ClientOptions;
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.ExitStatus;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.config.ClientTls;
 import io.mergeq.config.ClusterDefinition;
@@ -9,6 +12,7 @@ import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Credentials;
 import io.mergeq.config.DirectoryMarker;
+import io.mergeq.config.FileSync;
 import io.mergeq.config.PrivateFiles;
 import io.mergeq.config.Timings;
 import io.mergeq.config.WorkerConfig;
@@ -54,11 +58,53 @@ public record ClusterDirectory(Path root) {
     }
 
     public boolean containsCoordinator() throws IOException {
-        return !listNodeDirectories(NodeRole.COORDINATOR).isEmpty();
+        return !listNodeDirectories(NodeRole.COORDINATOR).isEmpty() && !isCreationIncomplete();
     }
 
     boolean containsCluster() throws IOException {
-        return Files.exists(getClientConfigFile()) || containsCoordinator();
+        return (Files.exists(getClientConfigFile()) && !isCreationIncomplete()) || containsCoordinator();
+    }
+
+    /** Precedes the first file of a new cluster, and deletes the nodes of an interrupted attempt. */
+    void beginCreation() throws IOException {
+        if (isCreationIncomplete()) {
+            for (Path nodeDirectory : listAllNodeDirectories()) {
+                MoreFiles.deleteRecursively(nodeDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } else if (!listAllNodeDirectories().isEmpty()) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR, "--data-dir " + root + " already contains " + listAllNodeDirectories());
+        }
+        PrivateFiles.replaceFile(getCreationMarker(), "");
+    }
+
+    void finishCreation() throws IOException {
+        Files.delete(getCreationMarker());
+        FileSync.syncPath(root);
+    }
+
+    /** A cluster counts as complete once somebody has started one of its nodes, which creates a subdirectory. */
+    private boolean isCreationIncomplete() throws IOException {
+        if (Files.notExists(getCreationMarker())) {
+            return false;
+        }
+        for (Path nodeDirectory : listAllNodeDirectories()) {
+            if (MoreFiles.listFiles(nodeDirectory).stream().anyMatch(Files::isDirectory)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private Path getCreationMarker() {
+        return root.resolve("creating");
+    }
+
+    private List<Path> listAllNodeDirectories() throws IOException {
+        return Stream.concat(
+                        listNodeDirectories(NodeRole.COORDINATOR).stream(),
+                        listNodeDirectories(NodeRole.WORKER).stream())
+                .toList();
     }
 
     /** Waits until no other command modifies this directory. Closing the result releases the lock. */

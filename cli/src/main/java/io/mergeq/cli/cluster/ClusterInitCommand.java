@@ -66,8 +66,10 @@ final class ClusterInitCommand implements Callable<Integer> {
                 throw new CommandException(
                         ExitStatus.USAGE_ERROR, "--data-dir " + root + " already contains a cluster");
             }
+            directory.beginCreation();
             directory.writeCluster(definition.withTls(directory.root()), workerSlots);
             options.copyLauncherFile(directory);
+            directory.finishCreation();
         }
         List<NodeFiles> nodes = new ArrayList<>();
         for (Peer peer : definition.peers()) {

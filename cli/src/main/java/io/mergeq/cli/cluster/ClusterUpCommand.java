@@ -98,8 +98,10 @@ final class ClusterUpCommand implements Callable<Integer> {
             ClusterStarter.requireFreePort(port, "choose another --base-port");
         }
         int defaultWorkerCount = hasRepository ? DEFAULT_REPOSITORY_WORKER_COUNT : DEFAULT_WORKER_COUNT;
+        directory.beginCreation();
         directory.writeLocalCluster(
                 definition, workerCount.orElse(options.launcherFile.isPresent() ? 0 : defaultWorkerCount));
         options.copyLauncherFile(directory);
+        directory.finishCreation();
     }
 }

@@ -13,6 +13,7 @@ import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.DirectoryMarker;
 import io.mergeq.config.HostPort;
+import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.LoopbackPorts;
 import io.mergeq.config.Peer;
 import io.mergeq.config.PrivateFiles;
@@ -165,6 +166,9 @@ final class CoordinatorEditor {
     private void copySettings(Path source, Path target) throws IOException {
         for (Path entry : MoreFiles.listFiles(source)) {
             String name = String.valueOf(entry.getFileName());
+            if (source.equals(firstCoordinator.dataDirectory()) && isDataEntry(entry)) {
+                continue;
+            }
             if (Files.isRegularFile(entry) && !LOG_NAME.matcher(name).matches()) {
                 PrivateFiles.createDirectories(target);
                 Files.copy(
@@ -178,6 +182,25 @@ final class CoordinatorEditor {
                 copySettings(entry, target.resolve(name));
             }
         }
+    }
+
+    /** If the configuration is in the data directory, a subdirectory holds settings only if a path in one of its files names it. */
+    private static boolean isDataEntry(Path entry) throws IOException {
+        Path directory = entry.resolveSibling("");
+        if (!Files.isDirectory(entry)) {
+            return entry.equals(DirectoryMarker.NODE_DATA.getFile(directory));
+        }
+        Pattern reference = Pattern.compile(
+                "^[^#\\n]*(\\./%1$s\\b|[\\s\"'\\[,]%1$s/)"
+                        .formatted(Pattern.quote(String.valueOf(entry.getFileName()))),
+                Pattern.MULTILINE);
+        for (Path file :
+                List.of(NodeRole.COORDINATOR.getConfigFile(directory), directory.resolve(LauncherConfig.FILE_NAME))) {
+            if (Files.exists(file) && reference.matcher(Files.readString(file)).find()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private List<Peer> updatePeers(List<Peer> added, List<String> removedNames) throws IOException {

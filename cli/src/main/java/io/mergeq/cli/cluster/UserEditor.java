@@ -26,18 +26,24 @@ final class UserEditor {
         }
     }
 
-    void addUser(User user) throws IOException {
-        if (containsUser(user.name())) {
+    /** Accepts a name that an interrupted command has left in only some of the files. */
+    void requireNewUser(String name) {
+        if (usersByFile.values().stream().allMatch(users -> containsUser(users, name))) {
             throw new CommandException(
-                    ExitStatus.USAGE_ERROR,
-                    "user '" + user.name() + "' already exists; remove it first to replace its token");
+                    ExitStatus.USAGE_ERROR, "user '" + name + "' already exists; remove it first to replace its token");
         }
-        usersByFile.values().forEach(users -> users.add(user));
+    }
+
+    void putUser(User user) throws IOException {
+        for (List<User> users : usersByFile.values()) {
+            users.removeIf(stored -> stored.name().equals(user.name()));
+            users.add(user);
+        }
         saveFiles();
     }
 
     void removeUser(String name) throws IOException {
-        if (!containsUser(name)) {
+        if (usersByFile.values().stream().noneMatch(users -> containsUser(users, name))) {
             throw new CommandException(ExitStatus.NEGATIVE_RESULT, "user '" + name + "' does not exist");
         }
         for (List<User> users : usersByFile.values()) {
@@ -50,10 +56,8 @@ final class UserEditor {
         saveFiles();
     }
 
-    private boolean containsUser(String name) {
-        return usersByFile.values().stream()
-                .flatMap(List::stream)
-                .anyMatch(user -> user.name().equals(name));
+    private static boolean containsUser(List<User> users, String name) {
+        return users.stream().anyMatch(user -> user.name().equals(name));
     }
 
     private void saveFiles() throws IOException {

@@ -8,10 +8,12 @@ import io.mergeq.cli.testing.CommandResult;
 import io.mergeq.cli.testing.InProcessCommands;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.ClientConfig;
+import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Credentials;
 import io.mergeq.config.Peer;
+import io.mergeq.config.PrivateFiles;
 import io.mergeq.config.Role;
 import io.mergeq.config.Token;
 import io.mergeq.config.User;
@@ -339,6 +341,75 @@ class ClusterCommandTest {
         assertThat(added.resolve("data")).doesNotExist();
         assertThat(added.resolve("node.log")).doesNotExist();
         assertThat(file).content().contains("# Rack 7.", "coordinator-2");
+    }
+
+    @Test
+    void addedCoordinatorGetsNoDataFromBesideTheConfiguration() throws IOException {
+        runClusterCommand("init", "a.invalid").assertSuccess();
+        Path first = root.resolve("coordinator-1");
+        for (String name : List.of("raft/identity", "history/CURRENT", "mirror/HEAD", "process.lock", "auth/README")) {
+            PrivateFiles.replaceFile(first.resolve(name), "");
+        }
+        Files.move(first.resolve("users.yaml"), first.resolve("auth/users.yaml"));
+        Path file = first.resolve("coordinator.yaml");
+        Files.writeString(
+                file,
+                Files.readString(file)
+                        .replace("./data", ". # Holds raft/log.")
+                        .replace("./users.yaml", "auth/users.yaml"));
+        CoordinatorEditor editor = new CoordinatorEditor(new ClusterDirectory(root));
+
+        Path added =
+                editor.addCoordinator(editor.defineCoordinator("b.invalid", Optional.empty(), List.of()), List.of());
+
+        assertThat(added.toFile().list())
+                .containsExactlyInAnyOrder("coordinator.yaml", "ca.pem", "certificate.pem", "key.pem", "auth");
+    }
+
+    @Test
+    void interruptedCreationIsRepeated() throws IOException {
+        ClusterDirectory directory = new ClusterDirectory(root);
+        directory.beginCreation();
+        directory.writeLocalCluster(ClusterDefinition.createOnFreePorts(3, 1), 1);
+        runClusterCommand("add-user", "mei").assertExitStatus(ExitStatus.USAGE_ERROR);
+
+        runClusterCommand("init", "a.invalid").assertSuccess();
+
+        assertThat(LocalCluster.load(directory).listAllNodes())
+                .map(LocalNode::name)
+                .containsExactly("coordinator-1");
+    }
+
+    @Test
+    void interruptedCreationIsKeptOnceANodeHasData() throws IOException {
+        ClusterDirectory directory = new ClusterDirectory(root);
+        directory.beginCreation();
+        directory.writeLocalCluster(ClusterDefinition.createOnFreePorts(1, 1), 0);
+        Path dataDirectory = Files.createDirectory(root.resolve("coordinator-1/data"));
+
+        runClusterCommand("init", "a.invalid").assertExitStatus(ExitStatus.USAGE_ERROR);
+
+        assertThat(dataDirectory).exists();
+    }
+
+    @Test
+    void interruptedAdditionOfAUserIsRepeated() throws IOException {
+        runClusterCommand("init", "a.invalid", "b.invalid", "c.invalid").assertSuccess();
+        Path lastFile = root.resolve("coordinator-3/users.yaml");
+        String usersBefore = Files.readString(lastFile);
+        runClusterCommand("add-user", "mei").assertSuccess();
+        Files.writeString(lastFile, usersBefore);
+        String oldToken =
+                ClientConfig.load(root.resolve("users/mei/client.yaml")).token().value();
+
+        runClusterCommand("add-user", "mei").assertSuccess();
+
+        String token =
+                ClientConfig.load(root.resolve("users/mei/client.yaml")).token().value();
+        assertThat(new ClusterDirectory(root).loadCoordinatorCredentials()).allSatisfy(credentials -> {
+            assertThat(credentials.findUser(token)).isPresent();
+            assertThat(credentials.findUser(oldToken)).isEmpty();
+        });
     }
 
     @Test
