@@ -43,8 +43,8 @@ public interface ReplicatedLog<C> extends AutoCloseable {
         return 0;
     }
 
-    /** If the loss of a majority started the current epoch, returns the time of the last entry that was known to be committed, or 0. */
-    default Optional<Long> findLossTimeMs() {
+    /** If the loss of a majority started an epoch after {@code epoch}, returns a time up to which every entry was committed, or 0. */
+    default Optional<Long> findLossTimeMs(long epoch) {
         return Optional.empty();
     }
 

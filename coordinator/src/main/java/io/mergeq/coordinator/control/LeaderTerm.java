@@ -152,10 +152,9 @@ final class LeaderTerm {
     private void proposeEpoch() {
         if (!epochProposed) {
             epochProposed = true;
-            Long committedUntilMs = queue.getRulesVersion() >= RulesVersion.V4
-                    ? log.findLossTimeMs().orElse(null)
-                    : null;
-            Control.PauseLanding pause = log.findLossTimeMs().isPresent() && queue.countPendingAndHeldChanges() > 0
+            Optional<Long> lossTimeMs = log.findLossTimeMs(queue.getControls().epoch());
+            Long committedUntilMs = queue.getRulesVersion() >= RulesVersion.V4 ? lossTimeMs.orElse(null) : null;
+            Control.PauseLanding pause = lossTimeMs.isPresent() && queue.countPendingAndHeldChanges() > 0
                     ? new Control.PauseLanding(
                             "recovered without a majority; cancel again what was cancelled after the loss, then resume",
                             "recover")

@@ -139,7 +139,7 @@ final class FakeConsensus {
         }
 
         @Override
-        public Optional<Long> findLossTimeMs() {
+        public Optional<Long> findLossTimeMs(long epoch) {
             return lossTimeMs;
         }
 

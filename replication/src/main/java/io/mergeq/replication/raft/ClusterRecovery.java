@@ -73,13 +73,9 @@ record ClusterRecovery(
                         || round.getMaxPeerPosition().index() > 0);
         if (lossTimeMs.isEmpty()
                 && (!knowsVoters || membership.hasAnyMajority(Sets.union(lostIds, incarnations.getRemovedIds())))) {
-            // The snapshots of an idle queue replace its whole log.
-            lossTimeMs = Optional.of(reader.findLastCommittedEntry()
-                    .map(stateMachine::decodeEntryTimeMs)
-                    .orElseGet(stateMachine::getAppliedTimeMs));
+            lossTimeMs = Optional.of(computeLossTimeMs(round));
         }
         if (confirmed) {
-
             if (!hasLeader) {
                 // Any survivor's disk may be an older copy, so even the loss of a minority can lose committed entries.
                 incarnations.raiseEpoch(newlyLostIds, lossTimeMs);
@@ -109,6 +105,19 @@ record ClusterRecovery(
         if (node.overrideMembership(membership, Membership.ofVoters(survivorIds))) {
             LOG.warn("Continuing with the voters {}, because {} are lost", survivorIds, round.lostIds());
         }
+    }
+
+    /** Returns a time up to which every entry of the most recent log was committed, or 0. */
+    private long computeLossTimeMs(PollingRound round) {
+        // The snapshots of an idle queue replace its whole log.
+        long timeMs = reader.findLastCommittedEntry()
+                .map(stateMachine::decodeEntryTimeMs)
+                .orElseGet(stateMachine::getAppliedTimeMs);
+        boolean mayShareTime = round.findMostRecentPeerId().isPresent()
+                || reader.findFirstUncommittedEntry()
+                        .filter(entry -> stateMachine.decodeEntryTimeMs(entry) == timeMs)
+                        .isPresent();
+        return mayShareTime ? Math.max(0, timeMs - 1) : timeMs;
     }
 
     private static void requireNone(Collection<String> memberIds, String problem) {

@@ -105,7 +105,7 @@ final class IncarnationTable {
                     .putAllEntries(mergeField(others, Incarnations::getEntriesMap, Math::max))
                     .putAllFencedEntries(mergeField(others, Incarnations::getFencedEntriesMap, Math::max))
                     .putAllMajorityLossTimesMs(mergeField(others, Incarnations::getMajorityLossTimesMsMap, Math::min))
-                    .setMajorityLossEpoch(Math.max(getEntries().getMajorityLossEpoch(), others.getMajorityLossEpoch()))
+                    .putAllLossTimesMsByEpoch(mergeField(others, Incarnations::getLossTimesMsByEpochMap, Math::min))
                     .setEpoch(Math.max(getEpoch(), others.getEpoch()))
                     .build());
         }
@@ -128,17 +128,17 @@ final class IncarnationTable {
     synchronized void raiseEpoch(Set<String> lostIds, Optional<Long> lossTimeMs) {
         Incarnations.Builder update =
                 Incarnations.newBuilder().setEpoch(Math.max(getEpoch() + 1, System.currentTimeMillis()));
-        lossTimeMs.ifPresent(timeMs -> update.setMajorityLossEpoch(update.getEpoch())
+        lossTimeMs.ifPresent(timeMs -> update.putLossTimesMsByEpoch(update.getEpoch(), timeMs)
                 .putAllMajorityLossTimesMs(Maps.asMap(lostIds, memberId -> timeMs)));
         mergeEntries(update.build());
     }
 
     /** See {@link io.mergeq.replication.ReplicatedLog#findLossTimeMs}. */
-    Optional<Long> findLossTimeMs() {
-        Incarnations entries = getEntries();
-        return entries.getMajorityLossTimesMsMap().values().stream()
-                .max(Long::compare)
-                .filter(timeMs -> entries.getMajorityLossEpoch() == entries.getEpoch());
+    Optional<Long> findLossTimeMs(long epoch) {
+        return Maps.filterKeys(getEntries().getLossTimesMsByEpochMap(), lossEpoch -> lossEpoch > epoch)
+                .values()
+                .stream()
+                .min(Long::compare);
     }
 
     /** Fences every past and future process of {@code memberId}. */
@@ -181,10 +181,10 @@ final class IncarnationTable {
         return table.findWriteFailure();
     }
 
-    private Map<String, Long> mergeField(
-            Incarnations others, Function<Incarnations, Map<String, Long>> field, BinaryOperator<Long> selector) {
-        Map<String, Long> merged = new TreeMap<>(field.apply(getEntries()));
-        field.apply(others).forEach((memberId, value) -> merged.merge(memberId, value, selector));
+    private <K extends Comparable<K>> Map<K, Long> mergeField(
+            Incarnations others, Function<Incarnations, Map<K, Long>> field, BinaryOperator<Long> selector) {
+        Map<K, Long> merged = new TreeMap<>(field.apply(getEntries()));
+        field.apply(others).forEach((key, value) -> merged.merge(key, value, selector));
         return merged;
     }
 }

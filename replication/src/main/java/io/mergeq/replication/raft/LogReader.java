@@ -54,9 +54,21 @@ final class LogReader {
 
     /** Returns the content of the last proposed entry that is known to be committed. A deposed leader can have later ones. */
     Optional<ByteString> findLastCommittedEntry() {
+        return findProposedEntry(0, -1);
+    }
+
+    /** Returns the content of the first proposed entry that is not known to be committed. */
+    Optional<ByteString> findFirstUncommittedEntry() {
+        return findProposedEntry(1, 1);
+    }
+
+    /** Searches from {@code offset} entries after the committed index, in the direction of {@code step}. */
+    private Optional<ByteString> findProposedEntry(int offset, int step) {
         long committedIndex = Math.max(logEnd.getCommittedIndex(), node.getKnownCommittedIndex());
         return node.readLog(log -> LongStream.iterate(
-                        Math.min(committedIndex, log.getLastLogIndex()), index -> index > 0, index -> index - 1)
+                        Math.min(committedIndex, log.getLastLogIndex()) + offset,
+                        index -> index > 0,
+                        index -> index + step)
                 .mapToObj(log::getEntry)
                 .takeWhile(Objects::nonNull)
                 .filter(entry -> entry.getType() == EnumOutter.EntryType.ENTRY_TYPE_DATA)

@@ -109,8 +109,8 @@ final class RaftLog<C> implements ManagedLog<C> {
     }
 
     @Override
-    public Optional<Long> findLossTimeMs() {
-        return incarnations.findLossTimeMs();
+    public Optional<Long> findLossTimeMs(long epoch) {
+        return incarnations.findLossTimeMs(epoch);
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.Set;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeadMemberTest extends ClusterFixture {
@@ -242,18 +243,20 @@ class DeadMemberTest extends ClusterFixture {
         assertThat(plan.lastEntryTimeMs()).contains(survivor.state().getAppliedTimeMs());
     }
 
-    @Test
-    void recoveryReportsNoTimeOfAnUncommittedEntry() throws IOException {
+    /** Equal values have equal times. */
+    @ParameterizedTest
+    @CsvSource({"uncommitted, 0", "committed, -1"})
+    void recoveryReportsNoTimeOfAnUncommittedEntry(String uncommittedValue, long expectedOffsetMs) throws IOException {
         TestNode survivor = startCluster(3);
         survivor.proposeValue("committed").join();
         cluster.setIsolated(survivor.id(), true);
-        assertThat(TestCluster.awaitSuccess(survivor.proposeValue("uncommitted")))
+        assertThat(TestCluster.awaitSuccess(survivor.proposeValue(uncommittedValue)))
                 .isFalse();
 
         RecoveryPlan plan = recoverCluster(survivor.members(), Set.copyOf(cluster.listOtherIds(survivor.id())), false);
 
         assertThat(plan.lastEntryTimeMs())
-                .contains(survivor.state().decodeEntryTimeMs(ByteString.copyFromUtf8("committed")));
+                .contains(survivor.state().decodeEntryTimeMs(ByteString.copyFromUtf8("committed")) + expectedOffsetMs);
     }
 
     /** Repeats the call while the survivors connect and the leader steps down. */

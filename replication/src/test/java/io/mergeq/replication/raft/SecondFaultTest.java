@@ -75,6 +75,22 @@ class SecondFaultTest extends ClusterFixture {
         cluster.assertConsistent();
     }
 
+    @Test
+    void nodeFencesADeadVoterThroughARelay() throws IOException {
+        stopUntilDemoted(startCluster(5, 50, Duration.ofSeconds(1)).id());
+        cluster.commitValues(10);
+        cluster.stopNode(cluster.waitForLeader().id());
+        List<String> runningIds = listRunningIds();
+        cluster.stopNode(runningIds.get(0));
+        cluster.eraseDisk(runningIds.get(0));
+        cluster.blockLink(runningIds.get(0), runningIds.get(1));
+
+        cluster.startNode(runningIds.get(0));
+
+        cluster.waitUntilReady();
+        cluster.assertConsistent();
+    }
+
     private List<String> listRunningIds() {
         return cluster.nodeIds.stream()
                 .filter(id -> cluster.getNode(id) != null)
