@@ -1,5 +1,6 @@
 package io.mergeq.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -38,5 +39,23 @@ class CoordinatorNodeTest {
         assertThatThrownBy(
                         () -> CoordinatorNode.start(config.withDataDirectory(directory.resolve("empty")), configFile))
                 .hasMessageContaining("no coordinator has its state");
+    }
+
+    /** An open bug: see journal/bug-ops-K20-empty-majority.md. Not even root can write beside this configuration file. */
+    @Test
+    void detectsTheLossOfItsDataDirectoryBesideAReadOnlyConfiguration(@TempDir Path directory) throws IOException {
+        CoordinatorConfig config =
+                ClusterDefinition.createOnFreePorts(1, 1).createCoordinatorConfig(0, directory.resolve("data"));
+        Optional<Path> configFile =
+                Optional.of(Files.createFile(directory.resolve("read-only")).resolve("coordinator.yaml"));
+        StartMarkers markers = new StartMarkers(config, configFile);
+        markers.recordStart();
+        assertThat(markers.hasStarted()).isTrue();
+
+        Files.move(directory.resolve("data"), directory.resolve("lost"));
+
+        assertThatThrownBy(() -> assertThat(markers.hasStarted()).isTrue())
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
     }
 }
