@@ -8,6 +8,7 @@ import io.mergeq.planner.Policy;
  * @param initialBudget the budget of a new queue
  * @param leaseMs the lease duration of the sessions that this coordinator opens
  * @param leaseMarginMs how long after the end of a lease the leader waits before it releases the session's slots
+ * @param usesFence whether the cluster pushes to a remote
  */
 public record ControlSettings(
         String nodeId,
@@ -16,8 +17,9 @@ public record ControlSettings(
         long leaseMs,
         long leaseMarginMs,
         long suspicionTimeoutMs,
-        PendingLimits pendingLimits) {
-    /** Creates settings without limits on the pending changes. */
+        PendingLimits pendingLimits,
+        boolean usesFence) {
+    /** Creates settings without a remote, and without limits on the pending changes. */
     public ControlSettings(
             String nodeId,
             int initialBudget,
@@ -25,6 +27,6 @@ public record ControlSettings(
             long leaseMs,
             long leaseMarginMs,
             long suspicionTimeoutMs) {
-        this(nodeId, initialBudget, policy, leaseMs, leaseMarginMs, suspicionTimeoutMs, PendingLimits.NONE);
+        this(nodeId, initialBudget, policy, leaseMs, leaseMarginMs, suspicionTimeoutMs, PendingLimits.NONE, false);
     }
 }

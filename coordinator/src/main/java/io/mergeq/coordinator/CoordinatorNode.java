@@ -21,7 +21,6 @@ import io.mergeq.coordinator.health.TargetGraphCheck;
 import io.mergeq.coordinator.http.HttpServer;
 import io.mergeq.coordinator.jobs.JobClaimEndpoint;
 import io.mergeq.coordinator.jobs.JobScheduler;
-import io.mergeq.coordinator.landing.CancellationCheck;
 import io.mergeq.coordinator.landing.FenceGuard;
 import io.mergeq.coordinator.landing.Lander;
 import io.mergeq.coordinator.landing.LanderThread;
@@ -211,7 +210,7 @@ public final class CoordinatorNode implements AutoCloseable {
                     LandingGuard.NONE,
                     () -> UUID.randomUUID().toString());
             addCloseAction(LanderThread.start(service, lander)::close);
-            return Optional.of(new RepositoryServices(branches, Optional.empty(), id -> {}));
+            return Optional.of(new RepositoryServices(branches, Optional.empty()));
         }
         PullRequestRepository commits = new MirroredPullRequestRepository(service, mirror);
         addCloseAction(StaleChangeCanceller.start(service, commits, codeHost.isPresent())::close);
@@ -227,8 +226,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 pullRequests.map(LandingCheck.class::cast).orElse(new DisconnectedCheck(service)),
                 lineage);
         addCloseAction(LanderThread.start(service, lander)::close);
-        return Optional.of(new RepositoryServices(
-                branches, pullRequests, new CancellationCheck(landingQueue, fence, recorder)::checkCancellation));
+        return Optional.of(new RepositoryServices(branches, pullRequests));
     }
 
     /** Actions run in the reverse order of their addition. */

@@ -32,7 +32,8 @@ final class NodeOptions {
                 timings.leaseDuration().toMillis(),
                 timings.leaseMargin().toMillis(),
                 timings.suspicionTimeout().toMillis(),
-                PendingLimits.create(config.limits()));
+                PendingLimits.create(config.limits()),
+                config.repository().filter(repository -> !repository.isShadow()).isPresent());
     }
 
     static TransportOptions createTransportOptions(CoordinatorConfig config, Predicate<String> isWorkerToken) {

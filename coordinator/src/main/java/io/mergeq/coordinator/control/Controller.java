@@ -69,7 +69,8 @@ public final class Controller {
                 replica,
                 commands,
                 eventWaiters,
-                new PlanningDelayMonitor(loop, leader::readPlanningDelayMs));
+                new PlanningDelayMonitor(loop, leader::readPlanningDelayMs),
+                settings.usesFence());
         this.workerGateway = new WorkerGateway(loop, log, leader, commands, dispatcher, settings.leaseMs());
         this.divergenceDetector =
                 new DivergenceDetector(loop, settings.nodeId(), replica, queueService, log::getMembership, peersById);

@@ -12,6 +12,7 @@ import io.mergeq.coordinator.storage.PreparedSnapshot;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.SubmissionView;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.planner.Planner;
@@ -39,6 +40,7 @@ final class ReplicatedQueueService implements QueueService {
     private final CommandBatcher commands;
     private final EventWaiters eventWaiters;
     private final PlanningDelayMonitor planningDelay;
+    private final boolean usesFence;
     private final Semaphore permits = new Semaphore(MAX_IN_FLIGHT_REQUESTS);
 
     ReplicatedQueueService(
@@ -47,7 +49,9 @@ final class ReplicatedQueueService implements QueueService {
             QueueReplica replica,
             CommandBatcher commands,
             EventWaiters eventWaiters,
-            PlanningDelayMonitor planningDelay) {
+            PlanningDelayMonitor planningDelay,
+            boolean usesFence) {
+        this.usesFence = usesFence;
         this.loop = loop;
         this.log = log;
         this.replica = replica;
@@ -58,6 +62,19 @@ final class ReplicatedQueueService implements QueueService {
 
     @Override
     public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> group) {
+        List<ChangeId> cancelledIds =
+                usesFence && log.getEpoch() != 0 ? CancellationCheck.listCancelledIds(group) : List.of();
+        if (cancelledIds.isEmpty()) {
+            return commitGroup(group);
+        }
+        return readState(queue -> {
+                    CancellationCheck.checkCancellations(cancelledIds, queue, log.getEpoch());
+                    return group;
+                })
+                .thenCompose(this::commitGroup);
+    }
+
+    private CompletableFuture<List<Optional<Rejection>>> commitGroup(List<Command> group) {
         List<EncodedCommand> encodedGroup = EncodedCommand.encodeCommands(group);
         return admitRequest(result -> loop.handleCompletion(
                 commands.executeCommands(encodedGroup), result::complete, error -> failRequest(result, error)));

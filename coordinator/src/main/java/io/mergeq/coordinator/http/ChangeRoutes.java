@@ -10,16 +10,10 @@ import io.mergeq.core.queue.ChangeId;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Reads, explains and cancels one change. */
-record ChangeRoutes(
-        QueueService service,
-        ReadExecutor reads,
-        EventWatcher watcher,
-        ChangeExplainer explainer,
-        Consumer<ChangeId> cancellationCheck) {
+record ChangeRoutes(QueueService service, ReadExecutor reads, EventWatcher watcher, ChangeExplainer explainer) {
     void registerRoutes(ApiRouter router) {
         ChangeReader reader = ChangeReader.ofReadCopy(service, ChangeMapper.COMPLETE);
         var explanations = reads.batchReads("explain", explainer::explainChanges);
@@ -51,7 +45,6 @@ record ChangeRoutes(
         ChangeId id = call.getChangeId();
         call.requireNoFields();
         boolean isAuthorized = call.isAdministrator() || isPullRequestAuthor(id, call.getUserName());
-        cancellationCheck.accept(id);
         Commands.commitCommand(service, new Command.CancelChange(id, call.getUserName(), isAuthorized));
         return ChangeReader.ofStateThread(service).readChange(id);
     }

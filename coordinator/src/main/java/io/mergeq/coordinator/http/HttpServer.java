@@ -163,12 +163,7 @@ public final class HttpServer implements AutoCloseable {
         new BranchRoutes(pendingLimit, branches, codeHost).registerRoutes(router);
 
         RecentOutcomes outcomes = new RecentOutcomes(service::getHistory);
-        new ChangeRoutes(
-                        service,
-                        reads,
-                        watcher,
-                        new ChangeExplainer(service, health, outcomes, clock),
-                        repository.map(RepositoryServices::cancellationCheck).orElse(id -> {}))
+        new ChangeRoutes(service, reads, watcher, new ChangeExplainer(service, health, outcomes, clock))
                 .registerRoutes(router);
         new ChangeListRoutes(service).registerRoutes(router);
         new ChangeSearchRoutes(reads, new ChangeSearch(service, outcomes), clock).registerRoutes(router);

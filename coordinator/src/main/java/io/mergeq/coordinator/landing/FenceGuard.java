@@ -34,9 +34,9 @@ public final class FenceGuard implements LandingGuard {
     }
 
     @Override
-    public void excludePredecessor(long epoch, InstantSource clock) throws GitException {
+    public boolean excludePredecessor(long epoch, InstantSource clock) throws GitException {
         if (epoch == claimedEpoch) {
-            return;
+            return true;
         }
         QueueState state = readState();
         String oldCommit = state.commit();
@@ -57,6 +57,7 @@ public final class FenceGuard implements LandingGuard {
             }
             claimedEpoch = state.epoch();
         }
+        return epoch == claimedEpoch;
     }
 
     @Override
@@ -77,12 +78,6 @@ public final class FenceGuard implements LandingGuard {
         QueueState state = readState();
         checkOwner(state, expectedFence);
         return new FenceOwner(lineage, state.epoch()).createIntentId(uniqueId);
-    }
-
-    /** Returns whether the remote's fence belongs to {@code epoch} of this cluster. Any thread may call it. */
-    boolean isClaimed(long epoch) throws GitException {
-        String fence = RemoteRefs.readRefs(mirror, options.fenceRef()).fence();
-        return FenceOwner.readOwner(mirror, fence).equals(Optional.of(new FenceOwner(lineage, epoch)));
     }
 
     private Optional<FenceOwner> checkOwner(QueueState state, String fence) throws GitException {

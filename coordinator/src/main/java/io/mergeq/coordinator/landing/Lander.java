@@ -124,7 +124,10 @@ public final class Lander {
     }
 
     private StepResult prepareLanding(LandingState state) throws IOException {
-        guard.excludePredecessor(state.epoch(), clock);
+        if (guard.excludePredecessor(state.epoch(), clock) && state.fenceEpoch() != state.epoch()) {
+            recorder.recordFence(state);
+            return StepResult.CONTINUE;
+        }
         requestDueRecheck(state.breakage());
         isolation.retainChanges(id -> queue.readState((view, submissions) -> view.findUndecidedChange(id) != null));
         Instant now = clock.instant();

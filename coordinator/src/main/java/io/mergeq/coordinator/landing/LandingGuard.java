@@ -7,8 +7,10 @@ import java.time.InstantSource;
 public interface LandingGuard {
     LandingGuard NONE = new LandingGuard() {};
 
-    /** Excludes the predecessor of a recovered or restored cluster. It has no effect in {@code epoch} 0. */
-    default void excludePredecessor(long epoch, InstantSource clock) throws GitException {}
+    /** Excludes the predecessor of a recovered or restored cluster. Returns whether {@code epoch}, which is 0 without one, has done so. */
+    default boolean excludePredecessor(long epoch, InstantSource clock) throws GitException {
+        return false;
+    }
 
     /** Checks the remote before the queue follows its mainline from {@code oldCommit} to {@code tip}. */
     default void checkMove(String oldCommit, String tip) throws GitException {}

@@ -33,7 +33,8 @@ record LandingState(
         Set<ChangeId> rewriteConflicts,
         List<RequiredJob> jobs,
         int rulesVersion,
-        long epoch) {
+        long epoch,
+        long fenceEpoch) {
     private static final int MAX_INTENT_SIZE = 1_000;
 
     static LandingState readState(QueueView queue, Function<ChangeId, Submission> submissionsById) {
@@ -62,6 +63,7 @@ record LandingState(
                         .collect(Collectors.toSet()),
                 queue.getLedger().getJobs().getRequiredJobs(),
                 queue.getRulesVersion(),
-                queue.getControls().epoch());
+                queue.getControls().epoch(),
+                queue.getControls().fenceEpoch());
     }
 }

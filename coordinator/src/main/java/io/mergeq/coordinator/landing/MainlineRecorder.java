@@ -64,6 +64,16 @@ public final class MainlineRecorder {
         }
     }
 
+    /** Follows the claim of the fence. Records the predecessor's last landings, or that none remains to be recorded. */
+    void recordFence(LandingState state) throws GitException {
+        String tip = repository.fetchMainline();
+        if (tip.equals(state.commit())) {
+            queue.executeCommand(new MainlineCommand.RecordFence(state.epoch(), tip));
+        } else {
+            recordTip(state, tip);
+        }
+    }
+
     /** Records the move to the fetched {@code tip}. If the queue keeps changing, a later step repeats it. */
     void recordTip(LandingState state, String tip) throws GitException {
         String oldCommit = state.commit();

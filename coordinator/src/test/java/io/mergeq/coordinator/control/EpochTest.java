@@ -1,12 +1,19 @@
 package io.mergeq.coordinator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.MainlineCommand;
+import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.ChangeId;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +104,38 @@ class EpochTest {
         cluster.loop.advanceTime(400_000);
 
         assertThat(cluster.getLandedCount()).isEqualTo(hasPendingChanges ? 0 : VirtualCluster.BUDGET);
+    }
+
+    /** A predecessor can hold a change that was submitted again after the recovery, so the time of acceptance does not matter. */
+    @ParameterizedTest
+    @ValueSource(strings = {"old-0", "new-0"})
+    void changeIsCancelledOnlyAfterItsEpochHasTakenTheFence(String id) {
+        startBuildsToLose();
+        cluster.usesFence = true;
+        cluster.recoverFromEntries(cluster.consensus.getEntryCount());
+        cluster.loop.advanceTime(5_000);
+        submitChanges("new", NEW_BUILD_DURATION_S);
+        Command cancellation = new Command.CancelChange(new ChangeId(id), "admin", true);
+        MainlineUpdate update = new MainlineUpdate(null, "tip", false, List.of(), false, List.of(), List.of());
+        assertThat(executeCommand(new MainlineCommand.UpdateMainline(update, 0, true)))
+                .isCompletedWithValue(Optional.empty());
+        assertThat(executeCommand(new MainlineCommand.RecordFence(0, "tip"))).isCompleted();
+
+        assertThatThrownBy(executeCommand(cancellation)::join).hasMessageContaining("has taken the fence");
+        assertThat(executeCommand(new Command.CancelChange(new ChangeId("unknown"), "admin", true)))
+                .isCompletedWithValueMatching(Optional::isPresent);
+
+        assertThat(executeCommand(new MainlineCommand.RecordFence(1, "tip"))).isCompletedWithValue(Optional.empty());
+        cluster.restartNodes();
+        cluster.loop.advanceTime(5_000);
+        assertThat(executeCommand(cancellation)).isCompletedWithValue(Optional.empty());
+    }
+
+    private CompletableFuture<Optional<Rejection>> executeCommand(Command command) {
+        CompletableFuture<Optional<Rejection>> result = cluster.getService("c").executeCommand(command);
+        cluster.loop.advanceTime(100);
+        assertThat(result).isDone();
+        return result;
     }
 
     /** Returns the number of entries that precede the builds, and follow the opening of their session. */

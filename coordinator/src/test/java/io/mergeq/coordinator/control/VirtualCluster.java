@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.api.mapping.SimulationPayloads;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.coordinator.ControlSettings;
+import io.mergeq.coordinator.PendingLimits;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.coordinator.storage.QueueStore;
@@ -47,6 +48,9 @@ final class VirtualCluster {
     final Random random;
     final Map<String, QueueStore> stores = new HashMap<>();
 
+    /** Takes effect at the next restart. */
+    boolean usesFence;
+
     /** Creates a cluster with a lease of 60 s, in which each node's wall clock is one hour behind the previous node's. */
     VirtualCluster(long seed) {
         this(seed, (peerId, service) -> service);
@@ -77,7 +81,8 @@ final class VirtualCluster {
             stores.put(nodeId, QueueStore.createInMemory());
             QueueReplica replica = new QueueReplica(
                     loop, loop, Clock.fixed(wallTime, ZoneOffset.UTC), stores.get(nodeId), Policy.SINGLE_PATH);
-            ControlSettings settings = new ControlSettings(nodeId, BUDGET, Policy.SINGLE_PATH, 60_000, 5_000, 10_000);
+            ControlSettings settings = new ControlSettings(
+                    nodeId, BUDGET, Policy.SINGLE_PATH, 60_000, 5_000, 10_000, PendingLimits.NONE, usesFence);
             Controller controller = new Controller(
                     settings,
                     loop,

@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.command.Command;
-import io.mergeq.core.command.Control;
-import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.FenceOwner;
-import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.landing.RemoteRefs;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -81,26 +78,18 @@ class FenceGuardTest {
     }
 
     @Test
-    void inheritedChangeIsCancelledOnlyAfterTheClaim() throws IOException {
+    void recordsTheFenceOnlyAfterTheLastPushOfItsPredecessor() throws IOException {
         landChange("first");
-        queue.submitChange("second", "x/second", "second");
-        Mirror mirror = queue.openMirror();
-        FenceGuard fence = new FenceGuard(queue, mirror, queue.options, "own");
-        MainlineInspector inspector =
-                new MainlineInspector(mirror, queue.createAnalyzer(mirror), queue.history::findChange);
-        CancellationCheck check = new CancellationCheck(
-                queue, fence, new MainlineRecorder(queue, mirror, inspector, queue.options, fence));
-        check.checkCancellation(new ChangeId("second"));
-        queue.applyCommand(new Command.StartEpoch(1_000_000, 1_000));
+        queue.applyCommand(new Command.StartEpoch(7, 1_000));
+        queue.remote.pushToMainline(Map.of("y/other", "1"));
 
-        assertThatThrownBy(() -> check.checkCancellation(new ChangeId("second")))
-                .hasMessageContaining("has not taken the fence");
-        queue.runBuilds();
-        queue.submitChange("new", "y/new", "new");
-        queue.applyCommand(new Control.PauseLanding("incident", "admin"));
-        check.checkCancellation(new ChangeId("new"));
-        queue.runLander();
-        check.checkCancellation(new ChangeId("second"));
+        while (queue.readState(LandingState::readState).fenceEpoch() != 7) {
+            assertThat(queue.runStep()).isEqualTo(Lander.StepResult.CONTINUE);
+        }
+
+        Mirror mirror = queue.openMirror();
+        assertThat(queue.getMainline().getCommit()).isEqualTo(mirror.fetchMainline());
+        assertThat(FenceOwner.readOwner(mirror, readRefs(mirror).fence())).contains(new FenceOwner("own", 7));
     }
 
     private void landChange(String id) throws IOException {

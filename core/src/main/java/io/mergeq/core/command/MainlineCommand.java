@@ -98,6 +98,19 @@ public sealed interface MainlineCommand extends Command.RepositoryCommand {
         }
     }
 
+    /** Records that {@code epoch} owns the remote's fence, and that the mainline was at {@code mainlineCommit} after that claim. */
+    record RecordFence(long epoch, String mainlineCommit) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+
+        @Override
+        public int getMinRulesVersion() {
+            return RulesVersion.V4;
+        }
+    }
+
     /** Records the jobs that {@code mainlineCommit} requires. A change whose jobs differ from before is built again. */
     record RequireJobs(String mainlineCommit, List<RequiredJob> jobs) implements MainlineCommand {
         @Override

@@ -16,6 +16,8 @@ public interface MainlineCommandVisitor<X extends Exception> {
 
     void visit(MainlineCommand.RequeueChange command) throws X;
 
+    void visit(MainlineCommand.RecordFence command) throws X;
+
     void visit(MainlineCommand.SetRemoteError command) throws X;
 
     void visit(MainlineCommand.RecheckMainline command) throws X;

@@ -111,6 +111,12 @@ public final class LandingManager implements MainlineCommandVisitor<CommandRejec
     }
 
     @Override
+    public void visit(MainlineCommand.RecordFence fence) throws CommandRejectedException {
+        requireIdleMainline(fence.mainlineCommit());
+        state.controls = state.controls.withFenceEpoch(fence.epoch());
+    }
+
+    @Override
     public void visit(MainlineCommand.SetRemoteError error) throws CommandRejectedException {
         mainline.remoteError = error.message();
     }
