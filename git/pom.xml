@@ -61,6 +61,18 @@
           </execution>
         </executions>
       </plugin>
+      <!-- Downloads the plugin that RecipesIT runs offline. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>properties</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
       <!-- Shares io.mergeq.git.testing with the tests of other modules. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

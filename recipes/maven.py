@@ -15,6 +15,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 from maven_paths import PROPERTY, find_named_modules
+from maven_tree import Tree, read_trees
 from recipe import (
     Target,
     find_owner,
@@ -46,6 +47,7 @@ class Module:
     artifact_ids: set[str] = field(default_factory=set)
     referenced_ids: set[str] = field(default_factory=set)
     referenced_paths: set[Path] = field(default_factory=set)
+    declared_dependencies: set[tuple[str, str]] = field(default_factory=set)
     has_remote_parent: bool = False
 
 
@@ -79,22 +81,14 @@ def list_referenced_ids(project: ElementTree.Element) -> set[str]:
     }
 
 
-def get_organization(project: ElementTree.Element) -> list[str]:
-    """Returns the first two components of the group id of a project."""
-    return (get_text(project, "{*}groupId") or get_text(project, "{*}parent/{*}groupId")).split(".")[:2]
+def get_coordinates(element: ElementTree.Element) -> tuple[str, str]:
+    """Returns the group id and artifact id of a project or a dependency."""
+    return get_text(element, "{*}groupId") or get_text(element, "{*}parent/{*}groupId"), get_text(element, "{*}artifactId")
 
 
-@functools.cache
-def list_substituted_ids() -> set[str]:
-    """Returns the managed modules of another organization's group, such as a patched library, which any artifact may use."""
-    projects = list(map(read_pom, list_pom_files()))
-    managed = (dependency for project in projects for dependency in project.iterfind(MANAGED_DEPENDENCIES))
-    own_organization = get_organization(read_pom(Path("pom.xml")))
-    return {get_text(dependency, "{*}artifactId") for dependency in managed} & {
-        get_text(project, "{*}artifactId")
-        for project in projects
-        if get_organization(project)[: len(own_organization)] != own_organization and "${" not in "".join(get_organization(project))
-    }
+def list_declared_dependencies(project: ElementTree.Element) -> set[tuple[str, str]]:
+    scopes = [project, *project.iterfind("{*}profiles/{*}profile")]
+    return {get_coordinates(element) for scope in scopes for element in scope.iterfind("{*}dependencies/{*}dependency")}
 
 
 def can_be_equal(first_id: str, second_id: str) -> bool:
@@ -159,6 +153,7 @@ def read_modules() -> dict[str, Module]:
         module.referenced_paths |= find_named_modules({path: read_pom(path) for path in lineage}, directories)
         for path in lineage:
             project = read_pom(path)
+            module.declared_dependencies |= list_declared_dependencies(project)
             module.has_remote_parent |= project.find("{*}parent") is not None and find_parent(path) is None
             # A parent that is a module is a dependency, and has its own.
             if path == pom_file or path not in list_pom_files():
@@ -176,9 +171,7 @@ def list_dependencies(name: str) -> set[str]:
     module = read_modules()[name]
     directories = set(map(Path, read_modules()))
     owners = {find_owner(path, directories) for path in module.referenced_paths} - {"."}
-    has_remote_artifact = not all(map(find_modules, module.referenced_ids))
-    ids = module.referenced_ids | (list_substituted_ids() if has_remote_artifact else set())
-    return owners.union(*map(find_modules, ids)) - {name}
+    return owners.union(*map(find_modules, module.referenced_ids)) - {name}
 
 
 def get_maven_command() -> list[str]:
@@ -204,7 +197,49 @@ def add_inherited_ids(arguments: list[str]) -> None:
             module.referenced_ids |= ids_by_module.get(name, {ANY_ID})
 
 
+@functools.cache
+def is_module(coordinates: tuple[str, str]) -> bool:
+    pom_files = (path for name in find_modules(coordinates[1]) for path in read_modules()[name].pom_files)
+    return any(can_be_equal(coordinates[0], get_coordinates(read_pom(path))[0]) for path in pom_files)
+
+
+def is_resolved(module: Module, trees: list[Tree]) -> bool:
+    """Returns whether `trees` show all that `module` uses through a Maven repository, also in its inactive profiles."""
+    remote_ids = {coordinates[1] for coordinates in module.declared_dependencies if not is_module(coordinates)}
+    resolved_ids = {artifact_id for tree in trees for _, artifact_id in tree.dependencies}
+    return (
+        all(tree.is_complete for tree in trees)
+        and (bool(trees) or not module.has_remote_parent)
+        and all(any(can_be_equal(declared, resolved) for resolved in resolved_ids) for declared in remote_ids - resolved_ids)
+    )
+
+
+def list_profile_ids() -> list[str]:
+    """Returns the profiles that add a module or a dependency."""
+    profiles = (profile for path in list_pom_files() for profile in read_pom(path).iterfind("{*}profiles/{*}profile"))
+    adding = (profile for profile in profiles if profile.findall("{*}modules") + profile.findall("{*}dependencies"))
+    return sorted({get_text(profile, "{*}id") for profile in adding} - {""})
+
+
+def add_transitive_ids(arguments: list[str]) -> None:
+    """Adds the modules on which artifacts from a Maven repository depend. Without an answer, their users depend on every module."""
+    modules = read_modules()
+    trees_by_module: dict[str, list[Tree]] = {name: [] for name in modules}
+    profile_ids = list_profile_ids()
+    for profile_options in [[], ["--activate-profiles", ",".join(profile_ids)]] if profile_ids else [[]]:
+        if not all(is_resolved(module, trees_by_module[name]) for name, module in modules.items()):
+            for artifact_id, tree in read_trees(get_maven_command(), [*arguments, *profile_options]):
+                for name in find_modules(artifact_id):
+                    trees_by_module[name].append(tree)
+    for name, module in modules.items():
+        module.referenced_ids |= {pair[1] for tree in trees_by_module[name] for pair in tree.dependencies if is_module(pair)}
+        if not is_resolved(module, trees_by_module[name]):
+            print(f"Module {name} depends on all others, because Maven did not resolve all its dependencies.", file=sys.stderr)
+            module.referenced_ids.add(ANY_ID)
+
+
 def read_targets(arguments: list[str]) -> list[Target]:
+    add_transitive_ids(arguments)
     if any(module.has_remote_parent for module in read_modules().values()):
         add_inherited_ids(arguments)
     directories = set(map(Path, read_modules()))
@@ -220,7 +255,9 @@ def list_error_locations(line: str) -> list[str]:
 
 def build_targets(names: list[str] | None, arguments: list[str]) -> int:
     selection = []
-    # --also-make ignores the modules that a plugin's settings name.
+    if names is not None and len(find_reachable(names, list_dependencies)) < len(read_modules()):
+        add_transitive_ids(arguments)
+    # --also-make ignores the modules that a plugin's settings name, or that an artifact from a Maven repository uses.
     if names is not None and len(required := find_reachable(names, list_dependencies)) < len(read_modules()):
         pom_files = sorted(str(path) for name in required for path in read_modules()[name].pom_files)
         selection = ["--projects", ",".join(f"./{path}" for path in pom_files), "--also-make"]

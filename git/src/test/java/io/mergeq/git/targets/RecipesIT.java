@@ -287,24 +287,42 @@ class RecipesIT {
     }
 
     @Test
-    void mavenModuleThatReplacesALibraryAffectsTheUsersOfRemoteArtifacts() throws Exception {
+    void mavenModuleAffectsTheUsersOfARemoteArtifactThatDependsOnIt() throws Exception {
         writePom(
                 ".",
                 "root",
-                "<modules><module>patched</module><module>app</module><module>plain</module></modules>"
-                        + "<dependencyManagement>" + formatDependency("patched") + "</dependencyManagement>");
-        writeFile(
-                "patched/pom.xml", "<project><groupId>org.library</groupId><artifactId>patched</artifactId></project>");
+                "<modules><module>money</module><module>app</module><module>plain</module><module>unknown</module></modules>"
+                        + "<profiles><profile><id>extra</id><modules><module>extra</module></modules></profile></profiles>");
+        writePom("money", "money", "");
         writePom("app", "app", formatDependency("framework"));
-        writePom("plain", "plain", "");
+        writePom("plain", "plain", formatDependency("library"));
+        writePom("extra", "extra", formatDependency("library"));
+        writePom("unknown", "unknown", formatDependency("absent"));
+        writeRepositoryPom("framework", formatDependency("money"));
+        writeRepositoryPom("library", "");
+        writeFile("mvnw", """
+                #!/bin/sh
+                case $* in *verify) echo "$@"; exit;; esac
+                MAVEN_OPTS=-XX:TieredStopAtLevel=1 exec '%s/mvnw' --offline -Dmaven.repo.local="$PWD/repository" -Dmaven.repo.local.tail='%s' "$@"
+                """.formatted(CHECKOUT, System.getProperty("localRepository")));
+        assertThat(directory.resolve("mvnw").toFile().setExecutable(true)).isTrue();
 
-        assertThat(listAffectedTargets("maven", "patched/src/A.java")).containsExactlyInAnyOrder("patched", "app");
+        assertThat(listAffectedTargets("maven", "money/src/A.java"))
+                .containsExactlyInAnyOrder("money", "app", "unknown");
 
-        // An open bug: see journal/leads-builds.md.
-        writePom("patched", "patched", "");
-        assertThat(listAffectedTargets("maven", "patched/src/A.java"))
-                .as("expected to fail")
-                .doesNotContain("app");
+        writePom("unknown", "unknown", "");
+        writePom("extra", "extra", "");
+        assertBuildStatus("maven", "app", 0);
+        assertThat(outputDirectory.resolve("output")).content().contains(" ./app/pom.xml,./money/pom.xml ");
+
+        writeFile("mvnw", "#!/bin/sh\nexit 1\n");
+        assertThat(listAffectedTargets("maven", "money/src/A.java")).containsExactlyInAnyOrder("money", "app", "plain");
+    }
+
+    private void writeRepositoryPom(String artifactId, String content) throws IOException {
+        String module = "repository/example/" + artifactId + "/1";
+        writePom(module, artifactId, content);
+        Files.move(directory.resolve(module + "/pom.xml"), directory.resolve(module + "/" + artifactId + "-1.pom"));
     }
 
     private void writeJarPom(String module, String parent, String parentPath, String content) throws IOException {
