@@ -17,6 +17,7 @@ final class AbandonedJobs {
     private final Set<Statement> jobs = Collections.newSetFromMap(new IdentityHashMap<>());
     private final String scriptText;
     private final Map<String, Long> countsByWord;
+    private final JobReferences references;
     private final boolean endsJobs;
 
     AbandonedJobs(String scriptText, List<Statement> statements) {
@@ -24,7 +25,8 @@ final class AbandonedJobs {
         this.scriptText = scriptText;
         this.countsByWord =
                 Stream.of(scriptText.split("\\W+")).collect(Collectors.groupingBy(word -> word, Collectors.counting()));
-        this.endsJobs = commands.stream().anyMatch(Command::endsJob);
+        this.references = new JobReferences(scriptText, statements);
+        this.endsJobs = !references.listCommands().isEmpty();
         addUnidentifiedJobs(scriptText, statements);
         if (endsJobs && mayEndUnidentifiedJobs(commands)) {
             jobs.clear();
@@ -35,7 +37,7 @@ final class AbandonedJobs {
         return jobs.contains(job);
     }
 
-    /** Adds each job whose process id is not read before the next job of {@code block} starts. */
+    /** Adds each job whose process id is not read for a {@code wait} or {@code kill} before the next job of {@code block} starts. */
     private void addUnidentifiedJobs(String text, List<Statement> block) {
         int nextJobEnd = text.length();
         for (int index = block.size() - 1; index >= 0; index--) {
@@ -60,13 +62,15 @@ final class AbandonedJobs {
                 .matcher(text)
                 .region(start, end)
                 .results()
-                .map(match -> match.group(1) == null ? "" : match.group(1))
-                .anyMatch(variable -> variable.isEmpty() || countsByWord.getOrDefault(variable, 0L) != 1);
+                .anyMatch(match -> match.group(1) == null
+                        ? references.mayUseExpansion(text, match.start())
+                        : countsByWord.getOrDefault(match.group(1), 0L) != 1
+                                && references.mayUseVariable(match.group(1)));
     }
 
     /** Returns whether {@code commands} may end all of {@link #jobs} without a process id that follows the job. */
     private boolean mayEndUnidentifiedJobs(List<Command> commands) {
-        long referenceCount = commands.stream()
+        long referenceCount = references.listCommands().stream()
                 .filter(command -> command.hasName("wait", "kill"))
                 .flatMap(command -> command.getArguments().stream())
                 .filter(argument -> argument.startsWith("%") || argument.equals("-n"))

@@ -142,7 +142,7 @@ record AmbiguityCheck(String text, Functions functions, AbandonedJobs abandonedJ
             }
             Context bodyContext = command.kind() == Command.Kind.FUNCTION_DEFINITION ? Context.REQUIRED : context;
             command.bodies().forEach(body -> checkBlock(body, bodyContext));
-            command.substitutions().forEach(substitution -> checkSubstitution(substitution, context));
+            command.substitutions().forEach(substitution -> checkSubstitution(command, substitution, context));
             command.nestedScript().ifPresent(script -> checkNestedScript(command, script, context));
         }
     }
@@ -162,10 +162,20 @@ record AmbiguityCheck(String text, Functions functions, AbandonedJobs abandonedJ
         }
     }
 
-    private void checkSubstitution(Substitution substitution, Context context) {
+    private void checkSubstitution(Command consumer, Substitution substitution, Context context) {
+        boolean isRequired = context != Context.IGNORED
+                && !substitution.statements().stream().allMatch(Statement::ignoresFailure);
+        if (substitution.opener() == '<'
+                && isRequired
+                && consumer.stopsReadingEarly()
+                && !Statement.streamCommands(substitution.statements()).allMatch(Command::isTextUtility)) {
+            throw createError(
+                    substitution.end(),
+                    "this '<(...)' may be a server or a command whose status matters; write '<(SERVER || true)', or"
+                            + " '<<<\"$(COMMAND)\"'");
+        }
         if (substitution.opener() == '>'
-                && context != Context.IGNORED
-                && !substitution.statements().stream().allMatch(Statement::ignoresFailure)
+                && isRequired
                 && !Statement.streamCommands(substitution.statements())
                         .allMatch(command -> command.hasName("tee", "cat"))) {
             throw createError(substitution.end(), "nothing waits for the status of '>(...)'; use a pipe or a file");

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * @param words the name and the arguments, without assignments and redirections; of a function definition, its name
  * @param conditions the conditions of an {@code if}, {@code while} or {@code until}
  * @param bodies the other blocks of a compound command
+ * @param opensFile whether it has a redirection that can fail
  */
 record Command(
         Kind kind,
@@ -23,7 +24,8 @@ record Command(
         List<List<Statement>> conditions,
         List<List<Statement>> bodies,
         Optional<NestedScript> nestedScript,
-        boolean hasHereDocument) {
+        boolean hasHereDocument,
+        boolean opensFile) {
     private static final Set<String> GREPS = Set.of("grep", "egrep", "fgrep", "zgrep", "rg");
     private static final Set<String> PREDICATES = Set.of("[", "test", "which", "type", "hash");
     private static final Set<String> FILTERS = Set.of(
@@ -109,8 +111,25 @@ record Command(
     }
 
     boolean endsJob() {
-        return hasName("wait", "kill", "pkill", "killall")
+        boolean onlyProbes = String.join(" ", getArguments()).matches("(?s)(-0|-[sn] 0|-[lL])( .*)?");
+        return hasName("wait")
+                || (hasName("kill", "pkill", "killall") && !onlyProbes)
                 || (hasName("xargs") && getArguments().contains("kill"));
+    }
+
+    /** Returns whether it is a filter that exits once it has seen the first lines or a match. */
+    boolean stopsReadingEarly() {
+        List<String> values = words.stream().map(Command::getProgramName).toList();
+        return values.contains("head")
+                || (values.stream().anyMatch(GREPS::contains)
+                        && values.stream().anyMatch(word -> word.matches("-[a-zA-Z]*[qm]\\w*|--(quiet|max-count).*")))
+                || (values.contains("sed")
+                        && values.stream().anyMatch(word -> word.matches("(?s).*[/\\d;] ?[qQ][;} ]*")));
+    }
+
+    /** Returns whether it is a standard program that cannot be a server. */
+    boolean isTextUtility() {
+        return isFilter() || LOOKUPS.contains(getName()) || hasName("git", "sort", "uniq", "awk", "jq", "pwd", "wc");
     }
 
     /** Returns whether it only looks something up, and discards the message that this is absent. */

@@ -9,7 +9,7 @@ import java.util.function.BiPredicate;
 
 /** The functions that a script defines anywhere, and what a command does once their calls are followed. */
 final class Functions {
-    /** Commands whose status does not matter. */
+    /** Commands whose status does not matter, unless they redirect to a file. */
     private static final Set<String> INFALLIBLE_NAMES = Set.of(
             "",
             ":",
@@ -148,6 +148,9 @@ final class Functions {
     }
 
     private static boolean canFail(Command command) {
+        if (command.opensFile()) {
+            return true;
+        }
         return switch (command.kind()) {
             case SIMPLE ->
                 !INFALLIBLE_NAMES.contains(command.getName())

@@ -12,19 +12,26 @@ final class Prelude {
             mergeq_resume_errexit() { local mq_status=$?; case $mergeq_flags in *e*) set -e;; esac; return "$mq_status"; };
             mergeq_drain_input() { local mq_status=$?; command -p cat <&0 >/dev/null 2>&1 & return "$mq_status"; };
             mergeq_buffer_input() {
-              local file;
-              file=$(TMPDIR=/tmp command -p mktemp) && command exec 3<"$file" 4>|"$file" && command -p rm "$file" && command -p cat >&4 ||
-                builtin kill -USR2 $$;
+              local mq_file;
+              mq_file=$(command -p mktemp /tmp/mergeq.XXXXXXXX) && command exec 3<"$mq_file" 4>|"$mq_file" && command -p rm "$mq_file" &&
+                command -p cat >&4 || builtin kill -USR2 $$;
               command -p cat <&3;
             };
             mergeq_accept_status() { local mq_status=$?; case $mq_status in "$1"|"${2-}"|"${3-}") ;; *) return "$mq_status";; esac; };
-            mergeq_require_no_match() { while [ $# != 1 ]; do [ "$1" = 0 ] || return "$1"; shift; done; [ "$1" = 1 ] || [ "$1" = 2 ]; };
-            mergeq_search() { "$@" || case $? in 2) ! "$1" -q "${@:2}" </dev/null 2>/dev/null || return 0; return 2;; *) return;; esac; };
+            mergeq_require_no_match() { while [ $# != 1 ]; do [ "$1" = 0 ] || return "$1"; shift; done; [ "$1" = 1 ]; };
+            mergeq_search() { "$@" || case $? in 2) mergeq_repeat_search "$@";; *) return;; esac; };
+            mergeq_repeat_search() {
+              local mq_text;
+              for mq_text; do case $mq_text in -|/dev/stdin|/dev/fd/*) return 2;; esac; done;
+              if mq_text=$(set +x; command -p env LANGUAGE=C "$(type -P "$1")" -q --no-messages "${@:2}" 2>&1 </dev/null); then return 0; fi;
+              [ -z "$(echo "$mq_text" | command -p sed '/: warning: /d')" ] || return 2; return 1;
+            };
+            mergeq_print_source_prefix() { case ${1-/} in */*) ;; *) [ ! -f "$1" ] || echo ./;; esac; };
             mergeq_report_failure() {
               case $?:$mergeq_flags in 0:*|"${1-}":*) ;; 75:*e*) builtin kill -USR2 $$;; *e*) builtin kill -USR1 $$;; esac;
             };
-            mergeq_fail() { echo "mergeq: a command substitution failed; if that is expected, end it with || true" >&2; exit "$1"; };
-            trap "mergeq_fail 1" USR1; trap "mergeq_fail 75" USR2;
+            mergeq_explain_failure() { echo "mergeq: a command substitution failed; if that is expected, end it with || true" >&2 || :; };
+            trap "mergeq_explain_failure; exit 1" USR1; trap "mergeq_explain_failure; exit 75" USR2;
             """;
 
     /**
@@ -73,7 +80,8 @@ final class Prelude {
               return "$mq_status";
             };
             mergeq_wait_for_sourced_jobs() {
-              local mq_pid IFS=$'\\n'; for mq_pid in $(jobs -p); do builtin wait "$mq_pid" 2>/dev/null || :; done;
+              local mq_pid mq_pids; builtin mapfile -t mq_pids <<<"$(jobs -p)";
+              for mq_pid in "${mq_pids[@]}"; do [ -z "$mq_pid" ] || builtin wait "$mq_pid" 2>/dev/null || :; done;
             };
             wait() {
               local mq_operand mq_status=0 mergeq_operand mergeq_pid;
@@ -106,7 +114,8 @@ final class Prelude {
     /**
      * After a shell's own EXIT trap, {@code mergeq_exit} waits for its remaining jobs. That trap cannot replace a failure by
      * status 0. Changing the trap of SIGURG makes a subshell forget its parent's traps. As functions, {@code exit} and
-     * {@code exec} also let a pending signal's trap run first.
+     * {@code exec} also let a pending signal's trap run first. They return {@code mergeq_status} to {@link #EXIT}, because
+     * the trap would see the arguments of a function that exits.
      */
     private static final String EXIT_FUNCTIONS = """
             mergeq_extend_exit_trap() {
@@ -114,18 +123,21 @@ final class Prelude {
               local mq_action=${3--};
               [ "$mq_action" != - ] || mq_action=:;
               case $mq_action in mergeq_start_exit*) return 0;; esac;
-              mergeq_actions[BASHPID]=$mq_action$'\\n:'; trap 'mergeq_start_exit && :; eval "${mergeq_actions[BASHPID]}"; mergeq_exit 0' EXIT;
+              mergeq_actions[BASHPID]=$mq_action$'\\n:'; trap 'mergeq_start_exit && :; eval "${mergeq_actions[BASHPID]}"; mergeq_exit 0; exit "$mergeq_status"' EXIT;
             };
             mergeq_start_exit() { mergeq_statuses[BASHPID]=$?; return "${mergeq_statuses[BASHPID]}"; };
             mergeq_exit() {
               local mq_status=${1-$?} mq_first=${mergeq_statuses[BASHPID]-};
               if [ -n "$mq_first" ] && [ "${1-0}" = 0 ]; then mq_status=$mq_first; [ "$mq_first" != 0 ] || mergeq_wait_for_jobs remaining || mq_status=$?; fi;
-              exit "$mq_status";
+              mergeq_status=$mq_status;
             };
             mergeq_exec() {
-              case " ${mergeq_jobs[*]-} " in *[!0-9]"$BASHPID"[!0-9]*) (exec "$@"); exit;; esac; exec "$@";
+              case " ${mergeq_jobs[@]-} " in *[!0-9]"$BASHPID"[!0-9]*) (exec "$@") && :; mergeq_status=$?;; *) exec "$@";; esac;
             };
             """;
+
+    /** Follows a call of {@code mergeq_exit} or {@code mergeq_exec}, which does not run if a redirection fails. */
+    static final String EXIT = "; exit \"$(($? ? $? : mergeq_status))\"";
 
     static final String TEXT =
             ("set -e -o pipefail; " + STATUS_FUNCTIONS + JOB_FUNCTIONS + EXIT_FUNCTIONS).replaceAll("\\s+", " ");

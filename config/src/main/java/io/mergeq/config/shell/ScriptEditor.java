@@ -5,6 +5,7 @@ import io.mergeq.config.shell.Statement.Substitution;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * Inserts calls of the {@link Prelude}'s functions into a script. It adds no line, so the line numbers in Bash's messages
@@ -13,6 +14,9 @@ import java.util.Map;
 final class ScriptEditor {
     /** Its last argument keeps the value of {@code $_}. */
     private static final String REPEAT_STATUS = "; mergeq_return $? \"$_\"";
+
+    /** A word whose expansion has no side effect. */
+    private static final Pattern REPEATABLE_WORD = Pattern.compile("[-\\w.:${}\"'@*#%/]+");
 
     private final Map<Integer, String> prefixesByOffset = new HashMap<>();
     private final Map<Integer, String> suffixesByOffset = new HashMap<>();
@@ -171,14 +175,9 @@ final class ScriptEditor {
         if (command.hasName("exit") || (command.hasName("exec") && !arguments.isEmpty())) {
             int nameStart = command.words().get(0).start();
             wrapRange(nameStart, nameStart, "mergeq_", "");
-        } else if (command.hasName(".", "source")
-                && !arguments.isEmpty()
-                && arguments.get(0).matches("[\\w.][\\w.-]*")) {
-            // POSIX mode does not search the working directory.
-            int offset = command.words()
-                    .get(command.words().size() - arguments.size())
-                    .start();
-            wrapRange(offset, offset, "\"$([ ! -f " + arguments.get(0) + " ] || echo ./)\"", "");
+            wrapRange(command.start(), command.end(), "{ ", Prelude.EXIT + "; }");
+        } else if (command.hasName(".", "source") && !arguments.isEmpty()) {
+            searchWorkingDirectory(command.words().get(command.words().size() - arguments.size()));
         } else if (command.kind() == Command.Kind.FUNCTION_DEFINITION
                 && !Functions.getName(command).matches("\\w+")) {
             wrapRange(command.start(), command.end(), "{ set +o posix; ", "; set -o posix; }");
@@ -190,6 +189,20 @@ final class ScriptEditor {
         if (substitutionDepth > 0 && command.hasHereDocument()) {
             // In a substitution, Bash 5.2 drops the next ';' after a here-document, unless a redirection comes first.
             wrapRange(command.start(), command.end(), "{ ", REPEAT_STATUS + " >&1; }");
+        }
+    }
+
+    /** POSIX mode does not search the working directory for a sourced file. */
+    private void searchWorkingDirectory(Word file) {
+        String source = text.substring(file.start(), file.getEnd());
+        if (file.value().contains("/") || source.startsWith("<(")) {
+            return;
+        }
+        if (REPEATABLE_WORD.matcher(source).matches()) {
+            wrapRange(file.start(), file.start(), "\"$(mergeq_print_source_prefix " + source + ")\"", "");
+        } else {
+            wrapRange(
+                    file.start(), file.getEnd(), "\"$(set -- ", "; echo \"$(mergeq_print_source_prefix \"$@\")$*\")\"");
         }
     }
 

@@ -98,10 +98,12 @@ final class ShellParser {
         int start = scanner.findTokenStart();
         List<Substitution> outerSubstitutions = scanner.takeSubstitutions();
         int hereDocumentCount = scanner.getHereDocumentCount();
+        int fileRedirectionCount = scanner.getFileRedirectionCount();
         Parts parts = new Parts();
         Kind kind = parseWordsOrBlocks(parts);
         if (kind != Kind.SIMPLE) {
             hereDocumentCount = scanner.getHereDocumentCount();
+            fileRedirectionCount = scanner.getFileRedirectionCount();
         }
         while (scanner.acceptRedirection()) {}
         boolean hasHereDocument = scanner.getHereDocumentCount() > hereDocumentCount;
@@ -123,7 +125,8 @@ final class ShellParser {
                 parts.conditions,
                 parts.bodies,
                 nestedScript,
-                hasHereDocument);
+                hasHereDocument,
+                scanner.getFileRedirectionCount() > fileRedirectionCount);
         scanner.restoreSubstitutions(outerSubstitutions);
         scanner.decreaseDepth();
         return command;

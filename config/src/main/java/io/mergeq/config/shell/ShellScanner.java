@@ -14,6 +14,8 @@ import java.util.regex.Pattern;
 final class ShellScanner {
     private static final String METACHARACTERS = " \t\n;&|()<>";
     private static final Pattern BLANKS = Pattern.compile("(?:[ \t]|\\\\\n)*+(?:#[^\n]*)?");
+    private static final Pattern STANDARD_STREAM =
+            Pattern.compile("(?s).*?(&[-012]|[<>|]\"?(/dev/(null|stdin|stdout|stderr)\"?|[<>]\\(.*))");
     private static final Pattern REDIRECTION = Pattern.compile("\\d*(?:<<[<-]?|[<>]&|<>|>[>|]|[<>](?!\\())|&>>?");
     private static final Pattern SINGLE_QUOTED = Pattern.compile("'[^']*'|\\$'(?:[^'\\\\]|\\\\(?s:.))*+'");
     private static final Pattern BACKQUOTED = Pattern.compile("`(?:[^`\\\\]|\\\\[^$`\\\\\"])*+`");
@@ -33,6 +35,7 @@ final class ShellScanner {
     private final Map<Integer, Integer> expansionEnds = new HashMap<>();
     private int depth;
     private int hereDocumentCount;
+    private int fileRedirectionCount;
     private int offset;
     private int tokenEnd;
     private boolean inBackquotes;
@@ -83,6 +86,10 @@ final class ShellScanner {
     }
 
     /** Returns the number of here-documents and here-strings that have been started. */
+    int getFileRedirectionCount() {
+        return fileRedirectionCount;
+    }
+
     int getHereDocumentCount() {
         return hereDocumentCount;
     }
@@ -157,6 +164,9 @@ final class ShellScanner {
         String operator = text.substring(start, offset);
         String word = text.substring(requireWord().start(), offset);
         hereDocumentCount += operator.contains("<<") ? 1 : 0;
+        boolean opensFile = !operator.contains("<<")
+                && !STANDARD_STREAM.matcher(operator + word).matches();
+        fileRedirectionCount += opensFile ? 1 : 0;
         if (operator.matches("\\d*<<-?")) {
             String delimiter = word.replaceAll("['\"\\\\]", "");
             String end = "(?md)^" + (operator.endsWith("-") ? "\t*" : "") + Pattern.quote(delimiter) + "\n";

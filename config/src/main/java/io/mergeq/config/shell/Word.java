@@ -75,6 +75,10 @@ record Word(int start, String value, List<Position> positions, boolean isCommand
                 SHELL_VARIABLE.matcher(text).region(start, end).matches());
     }
 
+    int getEnd() {
+        return positions.get(positions.size() - 1).offset();
+    }
+
     /** Returns whether it consists of expansions only. */
     boolean isComputed() {
         return !value.isEmpty() && value.chars().allMatch(character -> character == EXPANSION);

@@ -58,7 +58,7 @@ class ShellScriptPropertyTest {
             for i in $( @ ); do :; done
             [ -n "a$( @ )" ] || exit 1
             if [ -z "a$( @ )" ]; then :; fi
-            head -n 1 <( @ )
+            od -N 1 <( @ )
             { { @; } <<E#\\nE#\\n}
             : "$({ @; } <<E#\\nE#\\n)"
             cat <<<"$( @ )"
@@ -71,13 +71,13 @@ class ShellScriptPropertyTest {
             { @; } | cat & jobs; wait
             { @; } & a#=$!; true & wait $a# $!
             { @; } & true & wait $!
-            { @; } & echo $!; true & wait $!
+            { @; } & a#=$!; true & wait $! || kill $a#
             @; [ -f step ] && %
             { @; } & wait -f $!
             echo a | while read -r line; do { @; } & done; wait
             (trap 'exit 0' EXIT; @)
             (trap ^ EXIT; true)
-            (trap : EXIT; { @; } & echo $!; true & wait $!)
+            (trap : EXIT; { @; } & a#=$!; true & wait $! || kill $a#)
             eval ^
             eval ^ || exit 1
             bash -c ^

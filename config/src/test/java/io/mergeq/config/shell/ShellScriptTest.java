@@ -87,8 +87,8 @@ class ShellScriptTest {
                 "false & true & sleep 0.2; wait -n; wait -n",
                 "false & sleep 0.5; kill $! || true",
                 "sleep 60 & server=$!; trap 'kill $server' EXIT; false",
-                "false & job=$!; true & wait $!; echo $job; exec true",
-                "false & job=$!; true & wait $!; echo $job; exit 0",
+                "false & job=$!; true & wait $!; [ -d /absent ] && kill $job; exec true",
+                "false & job=$!; true & wait $!; [ -d /absent ] && kill $job; exit 0",
                 "for name in $(false | grep -v slow); do true; done",
                 "exec echo $(false)",
                 "echo \"$(false <<END\na\nEND\n)\"",
@@ -116,7 +116,17 @@ class ShellScriptTest {
                 ": $(find / -maxdepth 0 -exec false {} + 2>/dev/null)",
                 "true; command -v absent-program && absent-program",
                 "true; [ -f /bin/false ] && /bin/false && true",
-                "! cat /nonexistent | grep -q a; true"
+                "! cat /nonexistent | grep -q a; true",
+                "! grep -E '(' /etc/passwd",
+                "! grep -f /nonexistent /etc/passwd",
+                "! echo a | grep a - /nonexistent",
+                "! grep a <(echo a) /nonexistent",
+                "! command grep root /etc/passwd /nonexistent",
+                "set -- 1; trap 'exit $1' EXIT; exit 0",
+                "exit 0 >/nonexistent/file; true",
+                "true & exec false; wait",
+                "readonly status=0 file=a IFS; false & wait",
+                "f() { echo a >/nonexistent/file && true; }; f || exit 1"
             })
     void failsIfAnyLineFails(String command) throws Exception {
         assertThat(runCommand(command)).isEqualTo(1);
@@ -218,7 +228,22 @@ class ShellScriptTest {
                 "f() { echo a; true && true; }; f || exit 1",
                 "for i in 1 2; do true || exit; done || exit 1",
                 "echo a | xargs -I{} sh -c 'true; test {} = a'",
-                "dash -ec 'true; true && true' || true"
+                "dash -ec 'true; true && true' || true",
+                "readonly status=0 file=a pid=1 IFS; true & wait; cat <(pwd)",
+                "set -- a b; trap 'test \"$*\" = \"a b\"' EXIT; exit 0",
+                "set -- a b; trap 'test \"$*\" = \"a b\"' EXIT; true & exec true; wait",
+                "trap 'exit 1' ERR; (exit 3) || true; exit",
+                "cd $(mktemp -d); echo 'a=$a$1' >f; f=f; . \"$f\" 1; . ${f} 2; . \"$(ls)\" 3; bash -c \". $f 4; true\"; rm -r $PWD; test $a = 123",
+                "f=/dev/null; . \"$f\"; . \"$(echo $f)\"; . ${absent:-/dev/null}; . <(echo a=1); test $a = 1",
+                "f() { echo a >&2; echo b 2>/dev/null; true; }; f || exit 1",
+                "set -x; ! grep -E 'a\\-b' /nonexistent",
+                "sleep 60 & pid=$!; stop() { kill $pid; }; trap stop INT EXIT; kill -0 $pid",
+                "sleep 60 & pid=$!; copy=$pid; kill $copy",
+                "sleep 60 & pid=$!; stop() { kill $1; }; stop $pid",
+                "sleep 60 & a=$!; sleep 60 & b=$!; for p in $a $b; do kill $p; done",
+                "sleep 60 & pids=$!; sleep 60 & pids=\"$pids $!\"; kill $pids",
+                "sleep 60 & pids[0]=$!; kill $pids",
+                "read -r a b < <(uname -sr); head -n 1 <(git --version)"
             })
     void passesIfFailureIsHandled(String command) throws Exception {
         assertThat(runCommand(command)).isZero();
@@ -263,6 +288,18 @@ class ShellScriptTest {
             server & pid=$!; make test & wait $! @ nothing waits
             server & make test & wait -n @ nothing waits
             first & second & make test; kill %1 @ nothing waits
+            server & pid=$!; kill -0 $pid; make test @ nothing waits
+            server & pid=$!; trap 'kill $pid' INT; make test @ nothing waits
+            server & pid=$!; stop() { kill $pid; }; trap stop INT TERM; make test @ nothing waits
+            server & echo "pid $!"; make test & wait $! @ nothing waits
+            server & a=$!; echo $a; make test & b=$!; wait "$b" @ nothing waits
+            f() { echo a >log; make; }; f || exit 1 @ before '||'
+            { while read -r a; do :; done <list; make; } || exit 1 @ before '||'
+            if { : >log; make; }; then :; fi @ in a condition
+            grep -m1 ready <(server) @ <(SERVER || true)
+            timeout 60 grep -q ready < <(server) @ <(SERVER || true)
+            sed '/ready/q' <(server) @ <(SERVER || true)
+            head -n 1 <(server) @ <(SERVER || true)
             f_a() { make a; make b; }; "f_$t" || status=1 @ before '||'
             shopt -s lastpipe @ not supported
             cat <<<'make a; make b' | bash | tee log @ standard input
@@ -290,6 +327,18 @@ class ShellScriptTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> ShellScript.createScript("true\n" + line + "\ntrue"))
                 .withMessageContainingAll("line 2 of the command, '" + line + "'", expectedFix);
+    }
+
+    @Test
+    void failedTestInAnotherShellTrapOrJobFailsTheCommandUnlessItIsRefused() throws Exception {
+        assertThat(runCommand("sh -c 'sh -c false; true'")).isEqualTo(1);
+        assertThat(runCommand("trap 'failing && echo done' EXIT; true")).isEqualTo(1);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> runCommand("script='sh unit.sh && echo ok; echo done'; bash -c \"$script\""))
+                .withMessageContaining("write its commands in single quotes");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> runCommand("sh unit.sh & sleep 1"))
+                .withMessageContaining("add 'wait'");
     }
 
     @ParameterizedTest
