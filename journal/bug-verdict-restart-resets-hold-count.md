@@ -6,4 +6,4 @@ Found by a model, as tester. It was held six times.
 
 **Fix.** It is replicated. [Exits from waits](waits-and-evidence.md) has the design, the options that failed and the cost.
 
-**Test.** `SuspectHoldTest.parentThatIsHeldAgainDoesNotWaitForItsChild`.
+**Test.** `AdaptivePlannerTest.restartedPlannerHoldsASuspectAtMostThreeTimes`. The tester's script gives no result any more: its suspect never finishes a build, so it [is never held](bug-verdict-k1-hold-reverses-conflict.md).

@@ -12,7 +12,7 @@ import java.util.List;
  * @param retryCount the number of holds that ended with {@link AttributionCommand.RetryHeldChange}
  * @param suspectCount the number of holds with {@link HoldReason#SUSPECTED}
  * @param awaitedChanges the possible prerequisites for which the latest failure did not count. It is empty if there was no such
- *     failure, or more than {@link #MAX_AWAITED_CHANGES} of them
+ *     failure. A list of more than {@link #MAX_AWAITED_CHANGES} is truncated to one more than that
  * @param awaitsCheck whether the change may not land until a check of the mainline has ended: see {@link RetryOrder}
  * @param slowdownStartMs when the change was first held because its targets time out on the mainline alone, or 0
  * @param isSlowdown whether that is the reason of the latest hold, which only a retry ends
@@ -29,7 +29,21 @@ public record HoldHistory(
     static final int MAX_AWAITED_CHANGES = 32;
 
     public HoldHistory {
-        awaitedChanges = awaitedChanges.size() > MAX_AWAITED_CHANGES ? List.of() : List.copyOf(awaitedChanges);
+        awaitedChanges =
+                List.copyOf(awaitedChanges.subList(0, Math.min(awaitedChanges.size(), MAX_AWAITED_CHANGES + 1)));
+    }
+
+    /** Returns {@code awaitedChanges}, or an empty list if it is truncated. */
+    public List<ChangeId> listAllAwaitedChanges() {
+        return isTruncated() ? List.of() : awaitedChanges;
+    }
+
+    boolean mayAwaitChange(ChangeId id) {
+        return isTruncated() || awaitedChanges.contains(id);
+    }
+
+    private boolean isTruncated() {
+        return awaitedChanges.size() > MAX_AWAITED_CHANGES;
     }
 
     static HoldHistory createInitial(long sequence, long timeMs) {

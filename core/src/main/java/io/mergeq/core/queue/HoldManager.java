@@ -179,7 +179,7 @@ public final class HoldManager {
     private boolean hasFormerDependency(PendingChange suspect) {
         ChangeSpec spec = suspect.getSpec();
         if (suspect.holdReason == HoldReason.PREREQUISITE_HELD) {
-            List<ChangeId> awaitedIds = suspect.getHoldHistory().awaitedChanges();
+            List<ChangeId> awaitedIds = suspect.getHoldHistory().listAllAwaitedChanges();
             // It may be the fix of the mainline, so once a suspect that it waited for has returned, it does not wait
             // for the repair.
             boolean mayBeFix = state.attribution.hasBreakageOn(spec.targets())

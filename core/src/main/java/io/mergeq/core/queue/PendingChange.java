@@ -165,6 +165,13 @@ public final class PendingChange {
         return holdHistory != null && holdHistory.awaitsCheck() && !urgent && !isPrioritized();
     }
 
+    /** Returns whether the latest failure of this change did not count because its builds lacked {@code dependency}. */
+    public boolean isAwaitingPrerequisite(PendingChange dependency) {
+        return holdHistory != null
+                && holdHistory.mayAwaitChange(dependency.getId())
+                && ACCEPTANCE_ORDER.compare(dependency, this) < 0;
+    }
+
     /** Returns whether a failure of this change waits for its {@link FailureConfirmation}. It then gets only confirming builds. */
     public boolean isFailureDeferred() {
         return deferredFailure != null;

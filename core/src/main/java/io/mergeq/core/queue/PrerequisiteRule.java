@@ -98,7 +98,7 @@ final class PrerequisiteRule {
     private static Set<PendingChange> findUnexplainedFailures(QueueState state) {
         List<PendingChange> waitingChanges = state.getPendingAndHeldChanges().stream()
                 .filter(change -> change.holdHistory != null
-                        && !change.holdHistory.awaitedChanges().isEmpty()
+                        && !change.holdHistory.listAllAwaitedChanges().isEmpty()
                         && VerdictRules.findEligiblePass(change) == null)
                 .sorted(PendingChange.ACCEPTANCE_ORDER)
                 .toList();

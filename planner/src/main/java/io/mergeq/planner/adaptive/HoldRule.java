@@ -3,6 +3,7 @@ package io.mergeq.planner.adaptive;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.planner.PlannerParameters;
 import java.util.Arrays;
 
@@ -23,7 +24,14 @@ final class HoldRule {
     static boolean isHoldDue(Head head, PlanningContext context, long nowMs) {
         return isLateSuspect(head, context, nowMs)
                 && hasOwnFailure(head)
-                && head.change.getDependents().size() <= MAX_DEPENDENT_COUNT;
+                && head.change.getDependents().size() <= MAX_DEPENDENT_COUNT
+                && !isInChainOfHolds(head.change);
+    }
+
+    /** Each change that has failed without {@code change}, or is about to, would be held again and return to the end of the queue. */
+    private static boolean isInChainOfHolds(PendingChange change) {
+        return !change.getHoldHistory().awaitedChanges().isEmpty()
+                || change.getDependents().stream().anyMatch(dependent -> dependent.isAwaitingPrerequisite(change));
     }
 
     private static boolean isLateSuspect(Head head, PlanningContext context, long nowMs) {

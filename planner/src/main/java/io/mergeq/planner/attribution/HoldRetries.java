@@ -113,7 +113,7 @@ final class HoldRetries implements Monitor {
 
     /** A change that waits for few others is released behind them, for a {@link PrerequisiteTrial}. */
     private Stream<PendingChange> streamRetriedChanges(PendingChange change) {
-        List<PendingChange> awaitedChanges = change.getHoldHistory().awaitedChanges().stream()
+        List<PendingChange> awaitedChanges = change.getHoldHistory().listAllAwaitedChanges().stream()
                 .flatMap(id -> Stream.ofNullable(queue.findUndecidedChange(id)))
                 .filter(other -> other.getHoldReason() != null)
                 .toList();

@@ -1,5 +1,6 @@
 package io.mergeq.planner.adaptive;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.mergeq.core.ledger.BuildKind.PROBE;
 import static io.mergeq.core.ledger.BuildKind.SPECULATIVE;
 import static io.mergeq.core.ledger.BuildResult.FAILED;
@@ -85,19 +86,11 @@ class AdaptivePlannerTest {
     @Test
     void holdsASuspectThatKeepsAPassedChangeFromLanding() {
         PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
-        queue.makeBusy();
-        queue.submitChange("timed", "v");
-        Build timedBuild = queue.fundBuild("timed", SPECULATIVE);
-        queue.advanceTime(60_000);
-        queue.finishBuild(timedBuild, PASSED);
+        prepareBusyQueue(queue);
         queue.submitChange("slow", "t");
         queue.submitChange("suspect", "t", "u");
         queue.submitChange("waiting", "u");
-        for (int attempt = 0; attempt < 3; attempt++) {
-            queue.finishBuild(queue.fundBuild("suspect", PROBE), FAILED, "t");
-            queue.finishBuild(queue.fundBuild("suspect", SPECULATIVE), FAILED, "t");
-        }
-        queue.finishBuild(queue.fundBuild("waiting", SPECULATIVE, "suspect"), PASSED);
+        blockWaitingChange(queue);
         queue.getPlanner()
                 .planRound(60_000)
                 .forEach(command -> assertThat(command).isNotInstanceOf(Command.HoldSuspect.class));
@@ -113,6 +106,53 @@ class AdaptivePlannerTest {
         assertThat(queue.getPlanner().getLandProbability(queue.getChange("suspect")))
                 .as("after its release")
                 .isLessThan(0.1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true", "3, false"})
+    void restartedPlannerHoldsASuspectAtMostThreeTimes(int holdCount, boolean isHeld) {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
+        prepareBusyQueue(queue);
+        queue.submitChange("suspect", "t", "u");
+        for (int hold = 0; hold < holdCount; hold++) {
+            requeueBehindSlowChange(queue, "slow-" + hold);
+        }
+        queue.submitChange("waiting", "u");
+        queue.replacePlanner();
+        blockWaitingChange(queue);
+
+        queue.advanceTime(600_000);
+        queue.runRoundsUntilIdle();
+
+        assertThat(queue.getChange("suspect") == null).isEqualTo(isHeld);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotHoldASuspectAgainThatAFailedChangeAwaits(boolean isAwaited) {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
+        prepareBusyQueue(queue);
+        queue.submitChange("suspect", "t", "u", "w");
+        queue.submitChange("consumer", "w");
+        requeueBehindSlowChange(queue, "slow");
+        if (isAwaited) {
+            while (!queue.getChange("consumer").hasDependencies()) {
+                queue.runRoundsUntilIdle();
+                queue.getChange("consumer").getRunningBuilds().stream()
+                        .filter(build -> !queue.getChange("consumer").hasDependencies())
+                        .findFirst()
+                        .ifPresent(build -> queue.finishBuild(build, FAILED, "w"));
+            }
+            List.copyOf(queue.getChange("suspect").getRunningBuilds())
+                    .forEach(build -> queue.finishBuild(build, FAILED, "t"));
+        }
+        queue.submitChange("waiting", "u");
+        blockWaitingChange(queue);
+
+        queue.advanceTime(600_000);
+        queue.runRoundsUntilIdle();
+
+        assertThat(queue.getChange("suspect") != null).isEqualTo(isAwaited);
     }
 
     /** The suspect is the prerequisite itself or its stack parent. */
@@ -346,5 +386,30 @@ class AdaptivePlannerTest {
         }
 
         assertThat(queue.getChargedBuilds(BuildState.CANCELLING)).hasSize(cancellingCount);
+    }
+
+    /** Sets the mean build duration to 1 minute. */
+    private static void prepareBusyQueue(PlannedQueue queue) {
+        queue.makeBusy();
+        queue.submitChange("timed", "v");
+        Build timedBuild = queue.fundBuild("timed", SPECULATIVE);
+        queue.advanceTime(60_000);
+        queue.finishBuild(timedBuild, PASSED);
+    }
+
+    /** Holds {@code suspect}, which returns at once, behind a new change {@code id} that replaces its other dependencies. */
+    private static void requeueBehindSlowChange(PlannedQueue queue, String id) {
+        List.copyOf(queue.getChange("suspect").getDependencies())
+                .forEach(change -> queue.applyCommand(new Command.CancelChange(change.getId(), "submitter", false)));
+        queue.submitChange(id, "t");
+        queue.applyCommand(new Command.HoldSuspect(new ChangeId("suspect")));
+    }
+
+    private static void blockWaitingChange(PlannedQueue queue) {
+        for (int attempt = 0; attempt < 3; attempt++) {
+            queue.finishBuild(queue.fundBuild("suspect", PROBE), FAILED, "t");
+            queue.finishBuild(queue.fundBuild("suspect", SPECULATIVE), FAILED, "t");
+        }
+        queue.finishBuild(queue.fundBuild("waiting", SPECULATIVE, "suspect"), PASSED);
     }
 }
