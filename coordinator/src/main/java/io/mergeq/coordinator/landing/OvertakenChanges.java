@@ -27,18 +27,12 @@ final class OvertakenChanges {
         Set<ChangeId> overtakenIds = new LinkedHashSet<>();
         for (AcceptedBranch change : AcceptedBranch.fromSubmissions(landableChanges)) {
             landedIds.add(change.getId());
-            if (addsDependency(change.analysis().graphEdit())) {
+            if (change.analysis().graphEdit().addsDependency()) {
                 overtakenIds.addAll(Sets.difference(
                         queue.readState((view, submissions) -> findAffectedChanges(view, change)), landedIds));
             }
         }
         return overtakenIds;
-    }
-
-    private static boolean addsDependency(GraphEdit edit) {
-        return edit.unknown()
-                || edit.newInputs().stream()
-                        .anyMatch(target -> !target.dependencies().isEmpty());
     }
 
     private static Set<ChangeId> findAffectedChanges(QueueView view, AcceptedBranch branch) {

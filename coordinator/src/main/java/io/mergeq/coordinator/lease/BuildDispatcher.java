@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.lease;
 
+import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.coordinator.routing.CommandExecutor;
 import io.mergeq.coordinator.storage.QueueStore;
@@ -39,6 +40,7 @@ public final class BuildDispatcher {
     private final EventLoop loop;
     private final QueueStore store;
     private final CommandExecutor commands;
+    private final AddedDependencies addedDependencies;
     private final Set<BuildId> oversizedBuilds = new HashSet<>();
     private final Map<SessionId, WorkerStream> streamsBySession = new HashMap<>();
     private final Map<WorkerStream, Attachment> attachmentsByStream = new HashMap<>();
@@ -47,6 +49,7 @@ public final class BuildDispatcher {
         this.loop = loop;
         this.store = store;
         this.commands = commands;
+        this.addedDependencies = new AddedDependencies(store);
     }
 
     public void attachStream(SessionId session, WorkerStream stream) {
@@ -126,6 +129,10 @@ public final class BuildDispatcher {
         }
     }
 
+    BuildReport correctReport(Build build, BuildReport report) {
+        return addedDependencies.correctReport(build, report);
+    }
+
     long getLastBuildId() {
         return store.getView().getLastBuildId();
     }
@@ -147,7 +154,7 @@ public final class BuildDispatcher {
         if (oversizedBuilds.contains(build.getId())) {
             return;
         }
-        BuildRequestLimit.reduceRequest(store.createBuildRequest(build))
+        BuildRequestLimit.reduceRequest(addedDependencies.extendCheck(store.createBuildRequest(build)))
                 .ifPresentOrElse(
                         request -> stream.sendMessage(new CoordinatorMessage.StartBuild(
                                 build.getSpec().session(), request)),

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.lease;
 
+import io.mergeq.core.ledger.Build;
 import io.mergeq.coordinator.routing.Batcher;
 import io.mergeq.coordinator.routing.CommandExecutor;
 import io.mergeq.coordinator.routing.LeaderService;
@@ -59,8 +60,9 @@ public final class WorkerGateway {
         if (message instanceof WorkerMessage.Heartbeat heartbeat) {
             receiveHeartbeat(stream, heartbeat);
         } else if (message instanceof WorkerMessage.ReportBuild report) {
-            if (dispatcher.getLedger().findChargedBuild(report.build()) != null) {
-                executeCommand(new Command.FinishBuild(report.build(), session, report.report()), () -> {});
+            Build build = dispatcher.getLedger().findChargedBuild(report.build());
+            if (build != null) {
+                executeCommand(new Command.FinishBuild(report.build(), session, dispatcher.correctReport(build, report.report())), () -> {});
             }
             if (report.closesSession()) {
                 receiveMessage(stream, new WorkerMessage.CloseSession(session, true));

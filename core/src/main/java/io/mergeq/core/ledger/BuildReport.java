@@ -68,6 +68,10 @@ public record BuildReport(
         return result == BuildResult.FAILED && message.startsWith(TIMEOUT_MESSAGE_PREFIX);
     }
 
+    public BuildReport withFailedTargets(List<String> targets) {
+        return new BuildReport(result, targets, message, mergeFailure, hintedChanges);
+    }
+
     public BuildReport withHints(List<ChangeId> hints) {
         return new BuildReport(result, failedTargets, message, mergeFailure, hints);
     }

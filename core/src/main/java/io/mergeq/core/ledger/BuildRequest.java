@@ -66,6 +66,10 @@ public record BuildRequest(
         return changes.get(changes.size() - 1);
     }
 
+    public BuildRequest withTargets(List<String> newTargets) {
+        return new BuildRequest(id, kind, ordinal, newTargets, changes, landedReferences, mainlineCommit, landedReferrers, fundedAtMs, job);
+    }
+
     public BuildRequest mapPayloads(UnaryOperator<Payload> mapper) {
         List<TreeChange> mappedChanges = changes.stream()
                 .map(change -> new TreeChange(change.id(), mapper.apply(change.payload())))

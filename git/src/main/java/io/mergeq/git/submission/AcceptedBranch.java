@@ -73,6 +73,7 @@ public record AcceptedBranch(ChangeSpec spec, GitChange change, Analysis analysi
                 .setPin(Strings.nullToEmpty(analysis.pin()))
                 .setAllTargetsReason(Strings.nullToEmpty(analysis.allTargetsReason()))
                 .addAllEditedTargets(analysis.graphEdit().editedTargets())
+                .setSubstituteTarget(Strings.nullToEmpty(analysis.graphEdit().substituteTarget()))
                 .setGraphUnknown(analysis.graphEdit().unknown());
         for (Target target : analysis.graphEdit().newInputs()) {
             builder.addNewInputsBuilder()
@@ -104,7 +105,7 @@ public record AcceptedBranch(ChangeSpec spec, GitChange change, Analysis analysi
                                 : List.of(message.getCommit()),
                         Strings.emptyToNull(analysis.getPin()),
                         Strings.emptyToNull(analysis.getAllTargetsReason()),
-                        new GraphEdit(analysis.getEditedTargetsList(), newInputs, analysis.getGraphUnknown()),
+                        new GraphEdit(analysis.getEditedTargetsList(), newInputs, analysis.getGraphUnknown(), Strings.emptyToNull(analysis.getSubstituteTarget())),
                         analysis.hasPullRequest() ? PullRequestOrigin.fromProto(analysis.getPullRequest()) : null));
     }
 }

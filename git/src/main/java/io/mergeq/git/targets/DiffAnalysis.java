@@ -1,5 +1,8 @@
 package io.mergeq.git.targets;
 
+import java.util.HashSet;
+import java.util.stream.Collectors;
+import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.mergeq.core.queue.ChangeId;
@@ -29,6 +32,7 @@ public final class DiffAnalysis {
     private final @Nullable Failure failure;
     private final List<String> redefinedTargets;
     private final List<Target> newInputs;
+    private final @Nullable String substituteTarget;
 
     /** Why the graphs could not be loaded. {@code invalidatedByDiff} says that only the graph after the diff is invalid. */
     record Failure(String message, boolean invalidatedByDiff) {}
@@ -55,6 +59,7 @@ public final class DiffAnalysis {
                 .map(before::findNewInputs)
                 .filter(target -> target.countInputs() > 0)
                 .toList();
+        substituteTarget = findSubstituteTarget();
     }
 
     /** Returns a message with the file and the line if the diff makes a valid or absent graph invalid. */
@@ -149,10 +154,25 @@ public final class DiffAnalysis {
         if (targets.size() > maxTargetCount) {
             return createGlobalImpact("it affects " + targets.size() + " targets, and the limit is " + maxTargetCount);
         }
-        return new TargetImpact(List.copyOf(targets), null, new GraphEdit(List.copyOf(edited), newInputs, false));
+        return new TargetImpact(List.copyOf(targets), null, new GraphEdit(List.copyOf(edited), newInputs, false, substituteTarget));
+    }
+
+    /** Prefers a target without dependencies, whose build is short. */
+    private @Nullable String findSubstituteTarget() {
+        Set<String> names = newInputs.stream()
+                .filter(target -> target.dependencies().isEmpty())
+                .map(Target::name)
+                .filter(name -> !name.startsWith(GraphParser.IGNORED_PREFIX))
+                .collect(Collectors.toCollection(HashSet::new));
+        List<String> existingNames = names.isEmpty() ? List.of() : before.listNames();
+        existingNames.forEach(names::remove);
+        return existingNames.stream()
+                .filter(name -> !names.isEmpty() && !name.startsWith(GraphParser.IGNORED_PREFIX))
+                .min(Comparator.comparingInt(name -> before.getDependencies(name).size()))
+                .orElse(null);
     }
 
     private TargetImpact createGlobalImpact(String reason) {
-        return TargetImpact.forAllTargets(reason, new GraphEdit(List.of(), newInputs, false));
+        return TargetImpact.forAllTargets(reason, new GraphEdit(List.of(), newInputs, false, substituteTarget));
     }
 }

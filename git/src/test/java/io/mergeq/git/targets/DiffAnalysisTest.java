@@ -1,5 +1,6 @@
 package io.mergeq.git.targets;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.queue.ChangeId;
@@ -115,6 +116,23 @@ class DiffAnalysisTest {
                         .computeImpact(Map.of(), 1)
                         .targets())
                 .containsExactly("*");
+    }
+
+    @Test
+    void onlyANewTargetWithoutDependenciesGetsASubstitute() {
+        Target app = new Target("app", List.of("app"), List.of("lib"));
+        List<Target> graph = List.of(app, createTarget("ignored:docs"), createTarget("lib"));
+
+        assertThat(Stream.of(
+                                createTarget("new"),
+                                new Target("new", List.of("new"), List.of("app")),
+                                new Target("lib", List.of("new"), List.of()))
+                        .map(target -> Stream.concat(graph.stream(), Stream.of(target)).toList())
+                        .map(after -> createAnalysis("new/file", graph, after)
+                                .computeImpact(Map.of(), 100)
+                                .edit()
+                                .substituteTarget()))
+                .containsExactly("lib", null, null);
     }
 
     private static List<String> computeTargetsAfter(DiffAnalysis earlier, DiffAnalysis later) {

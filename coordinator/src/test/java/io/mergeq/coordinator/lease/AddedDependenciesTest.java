@@ -1,0 +1,140 @@
+package io.mergeq.coordinator.lease;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.attribution.AttributionCheck;
+import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.MainlineCommand;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.git.GitChange;
+import io.mergeq.git.submission.AcceptedBranch;
+import io.mergeq.git.targets.GraphEdit;
+import io.mergeq.git.targets.Target;
+import io.mergeq.protocol.storage.CommandBatch;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AddedDependenciesTest {
+    private static final SessionId SESSION = new SessionId("session");
+    private static final String COMMIT = "a".repeat(40);
+
+    private final QueueStore store = QueueStore.createInMemory();
+    private final AddedDependencies dependencies = new AddedDependencies(store);
+
+    @BeforeEach
+    void initializeQueue() {
+        applyCommand(new Command.InitializeQueue(10));
+        applyCommand(new Command.RaiseRulesVersion(RulesVersion.LATEST));
+        applyCommand(new Command.OpenSession(SESSION, "worker", 10));
+        applyCommand(new MainlineCommand.UpdateMainline(
+                new MainlineUpdate(null, COMMIT, false, List.of(), false, List.of(), List.of()), 0));
+    }
+
+    @Test
+    void failureBehindANewEdgeNamesNoTargetWhileAnEarlierChangeMayExplainIt() {
+        submitChange("library", GraphEdit.NONE, "lib");
+        submitChange("caller", createEdge("app", "lib"), "app", "lib");
+        submitChange("later", GraphEdit.NONE, "app", "lib", "web");
+
+        assertThat(correctTargets(fundBuild("caller", "library"), "app")).isEmpty();
+        assertThat(correctTargets(fundBuild("caller"), "app")).isEmpty();
+        assertThat(correctTargets(fundBuild("later", "library"), "app")).isEmpty();
+        assertThat(correctTargets(fundBuild("later"), "web")).containsExactly("web");
+        assertThat(correctTargets(fundBuild("later", "caller"), "app")).containsExactly("app");
+    }
+
+    @Test
+    void failureBehindANewEdgeNamesNoTargetIfAnIncludedChangeHasNotLanded() {
+        submitChange("library", GraphEdit.NONE, "lib");
+        submitChange("caller", createEdge("app", "lib"), "app", "lib");
+        Build withLibrary = fundBuild("caller");
+        applyCommand(new Command.CancelChange(new ChangeId("library"), "ada", false));
+
+        assertThat(correctTargets(withLibrary, "app")).isEmpty();
+        assertThat(correctTargets(fundBuild("caller"), "app")).containsExactly("app");
+    }
+
+    @Test
+    void checkAlsoBuildsThePendingDependenciesOfItsTargets() {
+        submitChange("parent", createEdge("new-lib", "lib"), "new-lib");
+        submitChange("child", createEdge("new-app", "new-lib"), "new-app", "new-lib");
+        Build check = fundCheck("new-app", "other");
+
+        assertThat(listRequestedTargets(check)).containsExactly("lib", "new-app", "new-lib", "other");
+        assertThat(correctTargets(check, "lib")).containsExactly("lib", "new-app");
+        assertThat(listRequestedTargets(fundCheck("other"))).containsExactly("other");
+        assertThat(listRequestedTargets(fundBuild("parent"))).containsExactly("new-lib");
+    }
+
+    @Test
+    void checkOfANewTargetWithoutDependenciesBuildsAnExistingOne() {
+        Target target = new Target("new", List.of("new"), List.of());
+        submitChange("module", new GraphEdit(List.of("new"), List.of(target), false, "lib"), "new");
+
+        assertThat(listRequestedTargets(fundCheck("new"))).containsExactly("lib", "new");
+    }
+
+    private static GraphEdit createEdge(String target, String dependency) {
+        return new GraphEdit(List.of(target), List.of(new Target(target, List.of(), List.of(dependency))), false);
+    }
+
+    private void submitChange(String id, GraphEdit edit, String... targets) {
+        ChangeSpec spec = new ChangeSpec(new ChangeId(id), "ada", "", List.of(targets), 1, null);
+        AcceptedBranch branch = new AcceptedBranch(
+                spec,
+                new GitChange(id, COMMIT, List.of(COMMIT)),
+                new AcceptedBranch.Analysis(List.of(), null, null, edit, null));
+        applyCommand(new Command.SubmitChange(new Submission(spec, branch.toPayload(RulesVersion.LATEST), "ada", id)));
+    }
+
+    private Build fundBuild(String id, String... omittedIds) {
+        applyCommand(new Command.FundBuild(
+                new ChangeId(id),
+                BuildKind.SPECULATIVE,
+                Stream.of(omittedIds).map(ChangeId::new).toList()));
+        return getLastBuild();
+    }
+
+    private Build fundCheck(String... targets) {
+        applyCommand(new AttributionCommand.FundCheck(
+                AttributionCheck.Purpose.BASELINE, List.of(targets), ChangeId.MAINLINE, SESSION));
+        return getLastBuild();
+    }
+
+    private Build getLastBuild() {
+        return store.getView()
+                .getLedger()
+                .findChargedBuild(new BuildId(store.getView().getLastBuildId()));
+    }
+
+    private List<String> listRequestedTargets(Build build) {
+        return dependencies.extendCheck(store.createBuildRequest(build)).targets();
+    }
+
+    private List<String> correctTargets(Build build, String failedTarget) {
+        return dependencies
+                .correctReport(build, new BuildReport(BuildResult.FAILED, List.of(failedTarget), ""))
+                .failedTargets();
+    }
+
+    private void applyCommand(Command command) {
+        assertThat(store.applyEntry(new CommandBatch(0, List.of(command)), transition -> {})
+                        .get(0)
+                        .rejection())
+                .isNull();
+    }
+}
