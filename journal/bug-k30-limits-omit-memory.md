@@ -1,4 +1,4 @@
-# The limits omitted some memory (three parts fixed, one open)
+# The limits omitted some memory
 
 Found by a model. See [code-audit.md](code-audit.md) and [overload.md](overload.md).
 
@@ -10,9 +10,13 @@ Found by a model. See [code-audit.md](code-audit.md) and [overload.md](overload.
 
 **Cost.** The rejection `QUEUE_FULL`, from rules version 4 on. Near a limit, a request that would fit can be refused together with a concurrent one.
 
-## Open: a build with over 8 MiB of payloads
+## A build with over 8 MiB of payloads
 
-Such a build is not sent, holds its slot for 30 s, and `explain` names the limit. Its change is built once enough dependencies are final, so the verdict is right, but later.
+Such a build is not sent, holds its slot for 30 s, and `explain` names the limit. That is a limit on speculation, which the manual now states, and it gives no wrong or missing verdict:
+
+- Only the payloads of dependencies count, so a change without dependencies is always sent. The first change always has none, so each change is built in turn.
+- The build ends as `cancelled`, which counts neither against its change nor against its worker.
+- By its encoding, a git change with a short subject takes a few hundred bytes, so the limit takes over 10,000 dependencies.
 
 | Option | Why not |
 | --- | --- |
@@ -20,4 +24,4 @@ Such a build is not sent, holds its slot for 30 s, and `explain` names the limit
 | Refuse submissions beyond 8 MiB in total | It refuses valid changes to avoid a delay |
 | Reject the funding | The planner proposes the same path in every round. It must not read payloads, whose size reveals a simulation's ground truth |
 
-`SizeLimitTest.buildStartsAlthoughItsDependenciesHaveLargePayloads` shows it.
+`SizeLimitTest.buildAboveThePayloadLimitIsRepeatedOnceItsDependencyHasLanded` and `changesLandWhenTheirPayloadsExceedTheMessageLimitTogether` show the first two.

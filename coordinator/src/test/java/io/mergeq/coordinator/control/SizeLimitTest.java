@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.control;
 
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -67,20 +69,23 @@ class SizeLimitTest {
         assertThat(cluster.getFinalBuilds("c1")).hasSize(2);
     }
 
-    /** An open bug: see journal/bug-k30-limits-omit-memory.md. */
     @Test
-    void buildStartsAlthoughItsDependenciesHaveLargePayloads() {
+    void buildAboveThePayloadLimitIsRepeatedOnceItsDependencyHasLanded() {
         var unused = follower.executeCommand(
                 createSubmission("large", createPaddedPayload(BuildRequestLimit.MAX_DEPENDENCY_PAYLOAD_BYTES)));
         unused = follower.executeCommand(createSubmission("small", createPaddedPayload(0)));
         cluster.addWorker("worker", 2);
-
         cluster.loop.advanceTime(2_000);
-
         assertThat(cluster.getLedger().getChargedBuilds()).hasSize(2);
-        assertThatThrownBy(() -> assertThat(cluster.startedBuilds).hasSize(2))
-                .as("expected to fail")
-                .isInstanceOf(AssertionError.class);
+        assertThat(cluster.startedBuilds).hasSize(1);
+
+        cluster.loop.advanceTime(60_000);
+
+        assertThat(cluster.getLandedCount()).isEqualTo(2);
+        assertThat(cluster.getLedger().getChargedBuilds()).isEmpty();
+        assertThat(cluster.getFinalBuilds("small"))
+                .extracting(BuildRecord::result)
+                .containsOnly(BuildResult.CANCELLED, BuildResult.PASSED);
     }
 
     @ParameterizedTest
