@@ -4,7 +4,11 @@ A second reader, a model, found this regression of the first fixes on real proce
 
 **Cause.** Checks only halved.
 
-**Fix.** After two timeouts in a row, a check has one target. That is four timeouts, against two in release 0.4. The tester's script expects two and still fails; its latest run counted five.
-Two would mean counting the timeout of many targets, which [made a healthy mainline broken](bug-verdict-check-union-times-out.md). [Exits from waits](waits-and-evidence.md) has the design, the options that failed and the cost.
+**Fix.** The check after a timeout has one target (`CheckSizeLimit`). If it times out too, on another worker or on the only one, two checks have failed on that target, and the mainline is `broken`.
+If it passes, the larger timeout counts for nothing, so [a union of healthy targets](bug-verdict-check-union-times-out.md) breaks nothing.
 
-**Test.** `WaitExitTest.mainlineThatHangsIsBrokenAfterFourTimeouts`.
+**What failed.** Checking one target only after two timeouts, and counting from there, took four or five.
+
+**Cost.** One short check after each timeout of a check. A new leader does not know the first timeout, and needs a third.
+
+**Tests.** `WaitExitTest.mainlineThatHangsIsBrokenAfterTwoTimeouts` and `workerThatHangsDoesNotBreakTheMainline`.

@@ -22,7 +22,9 @@ Each named test of a newly fixed suspicion fails on 98e4f8d1.
 | A retry that meets a new rewrite conflict fails the change at once | Real, and now rejected: `WaitExitTest.rewriteConflictDelaysNoLaterVerdictAndEndsAfterADay` |
 | An urgent child releases its held parent without a backoff | By reading, harmless: the parent's next failure clears that urgency |
 | Discarded merge failures use up the discards for outages | No: only failed commands count |
-| On an overloaded queue, defective changes cycle as `prerequisite_held` | Seen on real processes, with up to five holds and 227 s for one change. Each hold waits for an earlier change that may still land, so the waits are finite, and every change got its verdict. Not changed: a shorter wait can fail a valid change |
+| On an overloaded queue, defective changes cycle as `prerequisite_held` | [Real, and fixed](bug-verdict-defects-cycle-through-holds.md) |
+| A change that hangs gets a split baseline | [Real, and fixed](bug-verdict-hang-taken-for-slowdown.md) |
+| The check that ends a timeout of `*` can name a target that never landed | By reading, true and harmless: such a target must not fail a build, and any pass ends that fault |
 
 ## Three promises of the brief
 

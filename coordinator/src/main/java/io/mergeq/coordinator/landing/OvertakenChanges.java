@@ -7,7 +7,6 @@ import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.submission.AcceptedBranch;
-import io.mergeq.git.targets.GraphEdit;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;

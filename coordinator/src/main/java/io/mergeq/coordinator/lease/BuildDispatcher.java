@@ -1,6 +1,5 @@
 package io.mergeq.coordinator.lease;
 
-import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.coordinator.routing.CommandExecutor;
 import io.mergeq.coordinator.storage.QueueStore;
@@ -8,6 +7,7 @@ import io.mergeq.core.command.Command;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.SessionId;

@@ -1,11 +1,11 @@
 package io.mergeq.coordinator.lease;
 
-import io.mergeq.core.ledger.Build;
 import io.mergeq.coordinator.routing.Batcher;
 import io.mergeq.coordinator.routing.CommandExecutor;
 import io.mergeq.coordinator.routing.LeaderService;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.loop.EventLoop;
@@ -62,7 +62,10 @@ public final class WorkerGateway {
         } else if (message instanceof WorkerMessage.ReportBuild report) {
             Build build = dispatcher.getLedger().findChargedBuild(report.build());
             if (build != null) {
-                executeCommand(new Command.FinishBuild(report.build(), session, dispatcher.correctReport(build, report.report())), () -> {});
+                executeCommand(
+                        new Command.FinishBuild(
+                                report.build(), session, dispatcher.correctReport(build, report.report())),
+                        () -> {});
             }
             if (report.closesSession()) {
                 receiveMessage(stream, new WorkerMessage.CloseSession(session, true));

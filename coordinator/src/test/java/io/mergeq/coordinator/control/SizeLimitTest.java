@@ -1,7 +1,5 @@
 package io.mergeq.coordinator.control;
 
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +9,8 @@ import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.Payload;

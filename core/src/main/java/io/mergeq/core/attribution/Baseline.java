@@ -28,6 +28,10 @@ record Baseline(BuildFailure failure, AttributionCheck check, boolean isRunning)
         return failure.build().getRecord().isTimeout() && !failure.isCoveredBy(check);
     }
 
+    boolean isUnsplitTimeout() {
+        return failure.build().getRecord().isTimeout() && failure.isCoveredBy(check);
+    }
+
     /** Returns the baseline of the earliest {@code checks} that cover {@code failure} together, although none does alone. */
     private static @Nullable Baseline findSplitBaseline(
             QueueState state, BuildFailure failure, Collection<AttributionCheck> checks) {

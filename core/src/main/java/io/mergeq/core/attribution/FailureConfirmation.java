@@ -226,11 +226,17 @@ public final class FailureConfirmation {
                 .anyMatch(dependency -> TargetSet.intersectsSorted(dependency.targets(), failure.getTargets()));
     }
 
+    /** Once a single check covers a timeout, the checks of its parts no longer suggest that the mainline has it too. */
     private List<Baseline> listBaselines(Collection<AttributionCheck> checks) {
-        return firstFailures.stream()
+        List<Baseline> baselines = firstFailures.stream()
                 .filter(failure -> !state.attribution.hasMainlineFaultOn(failure.getTargets()))
                 .flatMap(failure -> Baseline.streamBaselines(state, failure, checks))
                 .toList();
+        return baselines.stream().anyMatch(Baseline::isUnsplitTimeout)
+                ? baselines.stream()
+                        .filter(baseline -> !baseline.isSplitTimeout())
+                        .toList()
+                : baselines;
     }
 
     private boolean isIsolatedFailure(Baseline baseline) {

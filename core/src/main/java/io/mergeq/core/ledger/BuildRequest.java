@@ -67,7 +67,17 @@ public record BuildRequest(
     }
 
     public BuildRequest withTargets(List<String> newTargets) {
-        return new BuildRequest(id, kind, ordinal, newTargets, changes, landedReferences, mainlineCommit, landedReferrers, fundedAtMs, job);
+        return new BuildRequest(
+                id,
+                kind,
+                ordinal,
+                newTargets,
+                changes,
+                landedReferences,
+                mainlineCommit,
+                landedReferrers,
+                fundedAtMs,
+                job);
     }
 
     public BuildRequest mapPayloads(UnaryOperator<Payload> mapper) {

@@ -40,6 +40,10 @@ public final class TargetSet {
         return targets.isEmpty();
     }
 
+    public boolean coversTarget(String target) {
+        return targets.contains(ChangeSpec.ALL_TARGETS) || targets.contains(target);
+    }
+
     public boolean intersects(List<String> otherTargets) {
         return !targets.isEmpty()
                 && otherTargets.stream()

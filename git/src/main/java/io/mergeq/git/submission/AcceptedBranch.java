@@ -105,7 +105,11 @@ public record AcceptedBranch(ChangeSpec spec, GitChange change, Analysis analysi
                                 : List.of(message.getCommit()),
                         Strings.emptyToNull(analysis.getPin()),
                         Strings.emptyToNull(analysis.getAllTargetsReason()),
-                        new GraphEdit(analysis.getEditedTargetsList(), newInputs, analysis.getGraphUnknown(), Strings.emptyToNull(analysis.getSubstituteTarget())),
+                        new GraphEdit(
+                                analysis.getEditedTargetsList(),
+                                newInputs,
+                                analysis.getGraphUnknown(),
+                                Strings.emptyToNull(analysis.getSubstituteTarget())),
                         analysis.hasPullRequest() ? PullRequestOrigin.fromProto(analysis.getPullRequest()) : null));
     }
 }

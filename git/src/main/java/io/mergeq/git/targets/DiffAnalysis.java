@@ -1,18 +1,18 @@
 package io.mergeq.git.targets;
 
-import java.util.HashSet;
-import java.util.stream.Collectors;
-import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.git.ModifiedPaths;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -154,7 +154,8 @@ public final class DiffAnalysis {
         if (targets.size() > maxTargetCount) {
             return createGlobalImpact("it affects " + targets.size() + " targets, and the limit is " + maxTargetCount);
         }
-        return new TargetImpact(List.copyOf(targets), null, new GraphEdit(List.copyOf(edited), newInputs, false, substituteTarget));
+        return new TargetImpact(
+                List.copyOf(targets), null, new GraphEdit(List.copyOf(edited), newInputs, false, substituteTarget));
     }
 
     /** Prefers a target without dependencies, whose build is short. */
@@ -168,7 +169,8 @@ public final class DiffAnalysis {
         existingNames.forEach(names::remove);
         return existingNames.stream()
                 .filter(name -> !names.isEmpty() && !name.startsWith(GraphParser.IGNORED_PREFIX))
-                .min(Comparator.comparingInt(name -> before.getDependencies(name).size()))
+                .min(Comparator.comparingInt(
+                        name -> before.getDependencies(name).size()))
                 .orElse(null);
     }
 

@@ -1,7 +1,7 @@
 package io.mergeq.git.targets;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the analysis of a later change must know about this one.
@@ -11,7 +11,11 @@ import java.util.List;
  * @param unknown whether it may add inputs other than {@code newInputs}
  * @param substituteTarget a target of the mainline, if the change adds a target without dependencies. A check builds it instead
  */
-public record GraphEdit(List<String> editedTargets, List<Target> newInputs, boolean unknown, @Nullable String substituteTarget) {
+public record GraphEdit(
+        List<String> editedTargets,
+        List<Target> newInputs,
+        boolean unknown,
+        @Nullable String substituteTarget) {
     public static final GraphEdit NONE = new GraphEdit(List.of(), List.of(), false);
 
     static final GraphEdit UNKNOWN = new GraphEdit(List.of(), List.of(), true);
@@ -26,6 +30,7 @@ public record GraphEdit(List<String> editedTargets, List<Target> newInputs, bool
     }
 
     public boolean addsDependency() {
-        return unknown || newInputs.stream().anyMatch(target -> !target.dependencies().isEmpty());
+        return unknown
+                || newInputs.stream().anyMatch(target -> !target.dependencies().isEmpty());
     }
 }

@@ -1,6 +1,5 @@
 package io.mergeq.git.targets;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.queue.ChangeId;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -127,7 +127,8 @@ class DiffAnalysisTest {
                                 createTarget("new"),
                                 new Target("new", List.of("new"), List.of("app")),
                                 new Target("lib", List.of("new"), List.of()))
-                        .map(target -> Stream.concat(graph.stream(), Stream.of(target)).toList())
+                        .map(target ->
+                                Stream.concat(graph.stream(), Stream.of(target)).toList())
                         .map(after -> createAnalysis("new/file", graph, after)
                                 .computeImpact(Map.of(), 100)
                                 .edit()

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +36,8 @@ final class BaselineChecks implements Monitor {
 
     private static final long MIN_REVIEW_INTERVAL_MS = 1_000;
 
-    /** The {@code targets} of {@code failure} that need a check. */
-    private record UncheckedFailure(BuildFailure failure, List<String> targets) {}
+    /** The {@code targets} of {@code failure} that need a check, which with {@code isUnsplit} must have exactly those. */
+    private record UncheckedFailure(BuildFailure failure, List<String> targets, boolean isUnsplit) {}
 
     private record ChangeJob(PendingChange change, @Nullable String job) {}
 
@@ -44,6 +45,7 @@ final class BaselineChecks implements Monitor {
     private final AttributionView attribution;
     private final FailureIndex failures;
     private final CheckFunder checks;
+    private final SlowdownMonitor slowdowns;
 
     /** Whether a failure may lack a check. */
     private boolean mayNeedCheck = true;
@@ -54,11 +56,12 @@ final class BaselineChecks implements Monitor {
     private long lastFundedAtMs = Long.MIN_VALUE;
     private long nextReviewAtMs;
 
-    BaselineChecks(QueueView queue, FailureIndex failures, CheckFunder checks) {
+    BaselineChecks(QueueView queue, FailureIndex failures, CheckFunder checks, SlowdownMonitor slowdowns) {
         this.queue = queue;
         this.attribution = queue.getAttribution();
         this.failures = failures;
         this.checks = checks;
+        this.slowdowns = slowdowns;
     }
 
     @Override
@@ -111,8 +114,7 @@ final class BaselineChecks implements Monitor {
     private void fundCheck(Round round) {
         List<UncheckedFailure> unchecked = listUncheckedFailures(attribution.getRunningChecks()).stream()
                 .filter(entry -> !attribution.hasMainlineFaultOn(entry.failure.getTargets())
-                        && !queue.getFailureConfirmation(entry.failure.build().getHead())
-                                .isConfirmed())
+                        && needsEvidence(entry.failure.build().getHead()))
                 .toList();
         // An earlier command of this round may end the fault that exempts a failure, and that has no event.
         mayNeedCheck = !unchecked.isEmpty() || !round.commands.isEmpty();
@@ -121,10 +123,21 @@ final class BaselineChecks implements Monitor {
                         entry -> Optional.ofNullable(entry.failure.getJob()), LinkedHashMap::new, Collectors.toList()));
         for (List<UncheckedFailure> jobFailures : failuresByJob.values()) {
             BuildFailure first = jobFailures.get(0).failure;
+            if (jobFailures.get(0).isUnsplit) {
+                checks.fundUnsplitCheck(
+                        round,
+                        Purpose.BASELINE,
+                        first.getTargets(),
+                        first.build().getSpec().head(),
+                        first.getJob(),
+                        Set.of(first.getWorkerName()));
+                continue;
+            }
             checks.fundCheck(
                     round,
                     Purpose.BASELINE,
                     jobFailures.stream()
+                            .filter(entry -> !entry.isUnsplit)
                             .flatMap(entry -> entry.targets.stream())
                             .distinct()
                             .toList(),
@@ -134,6 +147,10 @@ final class BaselineChecks implements Monitor {
                             .map(entry -> entry.failure.getWorkerName())
                             .collect(Collectors.toSet()));
         }
+    }
+
+    private boolean needsEvidence(PendingChange change) {
+        return !queue.getFailureConfirmation(change).isConfirmed() || slowdowns.awaitsUnsplitCheck(change);
     }
 
     /** Returns the failures that may yet fail their change, and that the passed checks and {@code runningChecks} do not cover. */
@@ -153,14 +170,24 @@ final class BaselineChecks implements Monitor {
             if (countedChecks.stream().noneMatch(failure::isCoveredBy)
                     && VerdictRules.findEligiblePass(change) == null
                     && (change.isFailureDeferred() || !isLossWithoutNeedOfCheck(failure, countedChecks))) {
-                List<String> targets =
-                        checks.maySplitChecks() ? failure.listUncheckedTargets(countedChecks) : failure.getTargets();
+                boolean isUnsplit = isUnsplitCheckDue(failure);
+                List<String> targets = checks.maySplitChecks() && !isUnsplit
+                        ? failure.listUncheckedTargets(countedChecks)
+                        : failure.getTargets();
                 if (!targets.isEmpty()) {
-                    unchecked.add(new UncheckedFailure(failure, targets));
+                    unchecked.add(new UncheckedFailure(failure, targets, isUnsplit));
                 }
             }
         });
         return unchecked;
+    }
+
+    /** A check above the size limit waits until its parts have passed, because it takes a whole timeout if the mainline hangs. */
+    private boolean isUnsplitCheckDue(BuildFailure failure) {
+        return slowdowns.needsUnsplitCheck(failure)
+                && (checks.fitsIntoOneCheck(failure.getTargets())
+                        || failure.listUncheckedTargets(attribution.getPassedChecks())
+                                .isEmpty());
     }
 
     /**

@@ -93,6 +93,10 @@ final class CheckFunder {
                 .toList();
     }
 
+    boolean fitsIntoOneCheck(List<String> targets) {
+        return targets.size() <= sizeLimit.getTargetCount();
+    }
+
     boolean isBelowLimit(Purpose purpose) {
         return listRunningChecks(purpose).size() < getLimit(purpose);
     }
@@ -105,9 +109,18 @@ final class CheckFunder {
             ChangeId trigger,
             @Nullable String job,
             Set<String> avoidedWorkers) {
-        Predicate<String> isOtherWorker = name -> !avoidedWorkers.contains(name);
+        fundUnsplitCheck(round, purpose, selectTargets(targets, job), trigger, job, avoidedWorkers);
+    }
 
-        List<String> listedTargets = selectTargets(targets, job);
+    /** Like {@link #fundCheck}, for exactly {@code listedTargets}. */
+    void fundUnsplitCheck(
+            Round round,
+            Purpose purpose,
+            List<String> listedTargets,
+            ChangeId trigger,
+            @Nullable String job,
+            Set<String> avoidedWorkers) {
+        Predicate<String> isOtherWorker = name -> !avoidedWorkers.contains(name);
         if (listedTargets.isEmpty()) {
             return;
         }

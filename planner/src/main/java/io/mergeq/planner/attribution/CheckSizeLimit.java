@@ -1,8 +1,10 @@
 package io.mergeq.planner.attribution;
 
+import io.mergeq.core.QueueView;
 import io.mergeq.core.attribution.AttributionView;
 import io.mergeq.core.attribution.BuildFailure;
 import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildResult;
@@ -11,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The number of targets that one check may have. A union of targets can exceed the build timeout although each of them passes,
- * so such a check halves the limit. After two in a row the mainline may hang, which
- * only a check of one target shows. A check that passes in less than half of that time raises it again.
+ * so such a check halves the limit, and a second in a row reduces it to 1. A check that passes in less than half of that time
+ * raises it again. The mainline may also hang, which only a check of one target shows, so one of those follows each timeout.
  */
 final class CheckSizeLimit implements Monitor {
     /** Bounds the size of a command. */
@@ -21,17 +23,29 @@ final class CheckSizeLimit implements Monitor {
     /** A check that ends without a result after this many build durations may have met a timeout outside the worker. */
     private static final int LONG_CHECK_BUILD_DURATIONS = 2;
 
+    private final QueueView queue;
     private final AttributionView attribution;
     private int targetCount = MAX_TARGET_COUNT;
     private long timeoutMs;
     private boolean hasLatestCheckTimedOut;
 
-    CheckSizeLimit(AttributionView attribution) {
-        this.attribution = attribution;
+    /** The latest check of several targets that timed out, unless a check has passed since. */
+    private @Nullable Build timedOutCheck;
+
+    private BuildId repeatedTimeoutId = BuildId.UNKNOWN;
+
+    CheckSizeLimit(QueueView queue) {
+        this.queue = queue;
+        this.attribution = queue.getAttribution();
     }
 
     int getTargetCount() {
-        return targetCount;
+        return timedOutCheck == null ? targetCount : 1;
+    }
+
+    /** Returns whether {@code check} timed out on one target of a larger check, which had timed out on another worker or the only one. */
+    boolean isRepeatedTimeout(BuildId check) {
+        return check.equals(repeatedTimeoutId);
     }
 
     @Override
@@ -42,7 +56,8 @@ final class CheckSizeLimit implements Monitor {
         BuildRecord record = build.getRecord();
         List<String> targets = build.getHead().getSpec().targets();
         if (record.result() == BuildResult.PASSED) {
-            hasLatestCheckTimedOut = false;
+            hasLatestCheckTimedOut &= targets.size() == 1 && timedOutCheck != null;
+            timedOutCheck = null;
             if (2 * record.getDurationMs() < timeoutMs) {
                 targetCount = Math.min(MAX_TARGET_COUNT, Math.max(targetCount, 2 * targets.size()));
             }
@@ -53,7 +68,18 @@ final class CheckSizeLimit implements Monitor {
                     : Math.min(targetCount, targets.size() / 2);
             hasLatestCheckTimedOut = true;
             timeoutMs = record.getDurationMs();
+            timedOutCheck = record.isTimeout() ? build : timedOutCheck;
+        } else if (record.isTimeout() && timedOutCheck != null && repeatsCheck(build, timedOutCheck)) {
+            repeatedTimeoutId = build.getId();
         }
+    }
+
+    private boolean repeatsCheck(Build check, Build earlierCheck) {
+        String workerName = earlierCheck.getSpec().workerName();
+        return check.getHead().getSpec().targets().stream()
+                        .allMatch(earlierCheck.getHead().getSpec()::listsTarget)
+                && (!check.getSpec().workerName().equals(workerName)
+                        || !queue.getLedger().hasActiveWorker(check.getSpec().job(), name -> !name.equals(workerName)));
     }
 
     private boolean mayHaveTimedOut(BuildRecord check, List<String> targets) {

@@ -94,7 +94,9 @@ final class ConfirmationMonitor implements Monitor {
         if (change == null || !change.isFailureDeferred()) {
             removeChange(id);
         } else if (queue.getFailureConfirmation(change).isReviewDue()) {
-            if (!slowdowns.isHoldDue(change)) {
+            if (slowdowns.awaitsUnsplitCheck(change)) {
+                staleIds.remove(id);
+            } else if (!slowdowns.isHoldDue(change)) {
                 round.commands.add(new AttributionCommand.ReviewFailure(id));
             } else if (!trials.needsChange(change)) {
                 round.commands.add(new AttributionCommand.HoldForMainline(id));

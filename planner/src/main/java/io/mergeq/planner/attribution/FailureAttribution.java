@@ -96,7 +96,7 @@ public final class FailureAttribution {
         FailureIndex failures = new FailureIndex(queue);
         OutageMonitor outages = new OutageMonitor(queue, failures);
         WorkerMonitor workers = new WorkerMonitor(queue, failures);
-        CheckSizeLimit sizeLimit = new CheckSizeLimit(queue.getAttribution());
+        CheckSizeLimit sizeLimit = new CheckSizeLimit(queue);
         CheckFunder checks = new CheckFunder(queue, sizeLimit, workers);
         SlowdownMonitor slowdowns = new SlowdownMonitor(queue);
         trials = new TrialMonitor(queue);
@@ -106,12 +106,12 @@ public final class FailureAttribution {
                 slowdowns,
                 outages,
                 workers,
-                new MainlineMonitor(queue, failures, outages, trials),
+                new MainlineMonitor(queue, failures, outages, trials, sizeLimit),
                 new RecoveryChecks(queue, outages, checks),
                 new HoldRetries(queue, checks),
                 new ConfirmationMonitor(queue, slowdowns, trials),
                 trials,
-                new BaselineChecks(queue, failures, checks),
+                new BaselineChecks(queue, failures, checks, slowdowns),
                 new AdvanceChecks(queue, checks));
         queue.getLedger().getChargedBuilds().forEach(build -> chargedBuilds.put(build.getId(), build));
     }

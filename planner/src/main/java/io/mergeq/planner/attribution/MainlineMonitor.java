@@ -45,18 +45,25 @@ final class MainlineMonitor implements Monitor {
     private final FailureIndex failures;
     private final OutageMonitor outages;
     private final TrialMonitor trials;
+    private final CheckSizeLimit sizeLimit;
     private boolean mayHold = true;
     private boolean isHoldPostponed;
 
     /** The check that opened the fault, if this leader declared it. A later push cannot be its cause. */
     private BuildId firstFailedCheck = BuildId.UNKNOWN;
 
-    MainlineMonitor(QueueView queue, FailureIndex failures, OutageMonitor outages, TrialMonitor trials) {
+    MainlineMonitor(
+            QueueView queue,
+            FailureIndex failures,
+            OutageMonitor outages,
+            TrialMonitor trials,
+            CheckSizeLimit sizeLimit) {
         this.queue = queue;
         this.attribution = queue.getAttribution();
         this.failures = failures;
         this.outages = outages;
         this.trials = trials;
+        this.sizeLimit = sizeLimit;
     }
 
     @Override
@@ -119,8 +126,10 @@ final class MainlineMonitor implements Monitor {
     }
 
     private boolean isBreakage(FailedCheck failure) {
-        return !hasLaterPush(failure.check().build(), failure.getTargets())
+        TargetSet pushedTargets = findLaterPushedTargets(failure.check().build());
+        return !failure.getTargets().stream().allMatch(pushedTargets::coversTarget)
                 && (attribution.hasMainlineFaultOn(failure.getTargets())
+                        || sizeLimit.isRepeatedTimeout(failure.check().build())
                         || failures.streamFailures()
                                         .filter(other -> TargetSet.intersectsSorted(
                                                 failure.namedTargets(), other.namedTargets()))
@@ -130,11 +139,13 @@ final class MainlineMonitor implements Monitor {
                                 >= CORROBORATING_CHANGE_COUNT);
     }
 
-    /** Returns whether a direct push after {@code check} may have repaired {@code targets}. */
-    private boolean hasLaterPush(BuildId check, List<String> targets) {
-        return attribution.getDirectPushes().stream()
-                .anyMatch(push ->
-                        push.firstBuild().isAfter(check) && TargetSet.intersectsSorted(push.targets(), targets));
+    /** Returns the targets that a direct push after {@code check} may have repaired. */
+    private TargetSet findLaterPushedTargets(BuildId check) {
+        TargetSet targets = new TargetSet();
+        attribution.getDirectPushes().stream()
+                .filter(push -> push.firstBuild().isAfter(check))
+                .forEach(push -> targets.addAll(push.targets()));
+        return targets;
     }
 
     /** The discards precede the verification, because the fault is what keeps those failures from failing a change. */
@@ -175,7 +186,7 @@ final class MainlineMonitor implements Monitor {
 
     /** In an outage a hold helps no change. Returns whether there is a change to hold. */
     private boolean holdChanges(Round round, Fault fault) {
-        if (outages.explainsFailure(fault.build()) || hasLaterPush(fault.build(), fault.targets())) {
+        if (outages.explainsFailure(fault.build())) {
             return false;
         }
         if (failures.discardFailures(round, this::isContradictedByPass)) {
@@ -191,7 +202,12 @@ final class MainlineMonitor implements Monitor {
                 .stream()
                 .filter(entry -> isRuledOutAsFix(entry.getKey(), entry.getValue()))
                 .map(Map.Entry::getKey);
-        return proposeHolds(round, Stream.concat(failingChanges, listChangesBeforePush(fault).stream()));
+        TargetSet pushedTargets = findLaterPushedTargets(fault.build());
+        return proposeHolds(
+                round,
+                Stream.concat(failingChanges, listChangesBeforePush(fault).stream())
+                        .filter(change ->
+                                !pushedTargets.intersects(change.getSpec().targets())));
     }
 
     /** No worker is quarantined for a failure on a broken target, so a failing worker could keep the fix from its required passes. */

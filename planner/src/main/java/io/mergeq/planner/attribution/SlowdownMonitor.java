@@ -1,37 +1,50 @@
 package io.mergeq.planner.attribution;
 
 import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.attribution.BuildFailure;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.PendingChange;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a slowdown from a build that is too large for the timeout. Both time out on the mainline alone and pass in parts, so only
- * the passes from before the timeouts differ.
+ * the passes from before the timeouts differ. A change that hangs is neither, which a check of all its targets shows.
  */
 final class SlowdownMonitor implements Monitor {
     /** A longer slowdown counts as permanent, so that the change becomes final. */
     private static final long MAX_SLOWDOWN_MS = 24 * 3_600_000;
 
     private static final int MAX_TARGET_COUNT = 200_000;
+    private static final int MAX_TIMED_OUT_CHECKS = 64;
 
     private record Pass(BuildId build, long durationMs) {}
 
     private final QueueView queue;
     private final Map<String, Pass> fastestPassesByTarget = new HashMap<>();
 
+    private final Queue<Build> timedOutChecks = new ArrayDeque<>();
+
+    /** A monitor that starts from a snapshot has missed the earlier passes. Until this time, it assumes that each build has fit. */
+    private final long passesKnownAtMs;
+
     private int maxPassedTargetCount;
 
     SlowdownMonitor(QueueView queue) {
         this.queue = queue;
+        this.passesKnownAtMs = queue.getLastBuildId() == 0 ? Long.MIN_VALUE : queue.getTimeMs() + MAX_SLOWDOWN_MS;
     }
 
     @Override
@@ -51,7 +64,38 @@ final class SlowdownMonitor implements Monitor {
                     spec.affectsAllTargets()
                             ? Integer.MAX_VALUE
                             : spec.targets().size());
+        } else if (build.getKind() == BuildKind.MAINLINE_CHECK
+                && build.getRecord().isTimeout()) {
+            timedOutChecks.add(build);
+            if (timedOutChecks.size() > MAX_TIMED_OUT_CHECKS) {
+                timedOutChecks.remove();
+            }
         }
+    }
+
+    /** Returns whether {@code failure} is a timeout of several targets, and no check shows that the mainline has it too. */
+    boolean needsUnsplitCheck(BuildFailure failure) {
+        int targetCount = failure.getTargets().size();
+        if (queue.getRulesVersion() < RulesVersion.V4
+                || !failure.build().getRecord().isTimeout()
+                || targetCount == 1
+                || targetCount > CheckSizeLimit.MAX_TARGET_COUNT) {
+            return false;
+        }
+        Set<String> targets = Set.copyOf(failure.getTargets());
+        List<BuildFailure> failures = BuildFailure.listFailures(failure.build().getHead());
+        return timedOutChecks.stream()
+                .noneMatch(check -> Objects.equals(check.getSpec().job(), failure.getJob())
+                        && failures.stream().anyMatch(other -> check.getId().isAfter(other.getId()))
+                        && targets.containsAll(check.getHead().getSpec().targets()));
+    }
+
+    /** Returns whether {@code change}, whose failure is confirmed, must neither fail nor be held before such a check has ended. */
+    boolean awaitsUnsplitCheck(PendingChange change) {
+        return queue.getFailureConfirmation(change).mayBeSlowdown()
+                && BuildFailure.listFailures(change).stream()
+                        .filter(failure -> failure.build().getRecord().isTimeout())
+                        .allMatch(this::needsUnsplitCheck);
     }
 
     /** Returns whether {@code change}, whose failure is confirmed, must be held instead. */
@@ -66,7 +110,7 @@ final class SlowdownMonitor implements Monitor {
     /** Returns whether as many targets have passed in one build, or these in builds that together took less than the timeout. */
     private boolean hasFitIntoTimeout(PendingChange change) {
         List<String> targets = change.getSpec().targets();
-        if (targets.size() <= maxPassedTargetCount) {
+        if (targets.size() <= maxPassedTargetCount || queue.getTimeMs() < passesKnownAtMs) {
             return true;
         }
         long totalMs = targets.stream()

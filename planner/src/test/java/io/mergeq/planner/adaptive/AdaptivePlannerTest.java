@@ -1,6 +1,5 @@
 package io.mergeq.planner.adaptive;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.mergeq.core.ledger.BuildKind.PROBE;
 import static io.mergeq.core.ledger.BuildKind.SPECULATIVE;
 import static io.mergeq.core.ledger.BuildResult.FAILED;
@@ -21,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdaptivePlannerTest {
     @Test

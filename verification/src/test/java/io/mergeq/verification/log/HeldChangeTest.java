@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.api.events.LogEvent;
+import io.mergeq.core.attribution.AttributionCheck.Purpose;
+import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.MergeFailure;
+import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
@@ -135,6 +138,68 @@ class HeldChangeTest {
     }
 
     @Test
+    void slowdownAfterARestartOfTheLeaderFailsNoChange() {
+        farm.setModel(run -> PASS);
+        farm.submitChange("earlier", "a", "b");
+        farm.runMinutes(1);
+        farm.replacePlanner();
+        submitDuringSlowdown();
+
+        assertThat(farm.listChanges(FinalState.LANDED)).contains("wide");
+    }
+
+    /** An open bug: see journal/bug-verdict-split-check-fails-valid-change.md. */
+    @Test
+    void slowdownOfTargetsThatWereNeverBuiltFailsNoChange() {
+        submitDuringSlowdown();
+
+        assertThatThrownBy(() -> assertThat(farm.listChanges(FinalState.LANDED)).contains("wide"))
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    /** The checks of a push have passed in over half of the timeout, so the limit on the targets of a check stays at 1. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void changeThatHangsFailsAlthoughChecksAreSplit(int workerCount) {
+        farm = new VirtualFarm(Policy.DEFAULT, workerCount, 4);
+        farm.pushDirectly();
+        farm.setModel(run -> {
+            int durationS = run.targets().contains("a") || run.targets().contains("b")
+                    ? 20
+                    : 20 * run.targets().size();
+            return run.tree().contains("endless")
+                    ? TIMED_OUT
+                    : VirtualFarm.limitDuration(PASS.report(), Duration.ofSeconds(durationS), TIMEOUT);
+        });
+        farm.submitChange("earlier", "a", "b");
+        farm.runMinutes(1);
+        farm.pushDirectly("x", "y");
+        farm.runMinutes(2);
+        farm.submitChange("endless", "a", "b");
+        farm.runMinutes(4);
+
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("endless");
+        assertThat(farm.listEvents(LogEvent.ChangeHeld.class)).isEmpty();
+    }
+
+    @Test
+    void changeThatHangsFailsAlthoughOtherChecksCoverSomeOfItsTargets() {
+        farm = new VirtualFarm(Policy.DEFAULT, 2, 16);
+        farm.setModel(run -> run.tree().contains("endless") ? TIMED_OUT : PASS);
+        farm.submitChange("earlier", "a", "b");
+        farm.runMinutes(1);
+        farm.submitChange("endless", "a", "b");
+        for (int second = 0; second < 120; second++) {
+            farm.applyCommand(new AttributionCommand.FundCheck(
+                    Purpose.PERIODIC, List.of("a"), new ChangeId("earlier"), new SessionId("worker-0"), null));
+            farm.runSeconds(1);
+        }
+
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("endless");
+    }
+
+    @Test
     void failedCheckThatNamesOnlyTheFirstBrokenTargetReleasesNothing() {
         farm.pushDirectly();
         farm.setModel(run -> isBroken ? createFailure("lib") : PASS);
@@ -187,6 +252,15 @@ class HeldChangeTest {
         }
         farm.submitChange("consumer", "app");
         farm.runMinutes(10);
+    }
+
+    private void submitDuringSlowdown() {
+        farm.setModel(run -> VirtualFarm.limitDuration(
+                PASS.report(), Duration.ofSeconds(20L * run.targets().size()), TIMEOUT));
+        farm.submitChange("wide", "a", "b");
+        farm.runMinutes(10);
+        farm.setModel(run -> PASS);
+        farm.runMinutes(15);
     }
 
     private void waitUntilHeld(String id) {

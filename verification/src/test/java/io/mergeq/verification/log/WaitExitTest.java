@@ -45,6 +45,28 @@ class WaitExitTest {
         assertFixLandsWithoutHold();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pushesToAnotherTargetDoNotKeepTheFixBehindAFailingChange(boolean namesTargets) {
+        farm.pushDirectly();
+        farm.setModel(run -> {
+            String[] failedTargets = namesTargets ? run.targets().toArray(String[]::new) : new String[0];
+            return run.tree().contains("fix") && !run.targets().contains("web")
+                    ? PASS
+                    : new VirtualFarm.Result(
+                            VirtualFarm.createFailure(failedTargets).report(), PASS.duration());
+        });
+        farm.pushDirectly(namesTargets ? new String[] {"app", "web"} : new String[] {ChangeSpec.ALL_TARGETS});
+        farm.submitChange("earlier", "app");
+        farm.submitChange("fix", "app");
+        for (int index = 0; index < 30; index++) {
+            farm.runSeconds(10);
+            farm.pushDirectly("web");
+        }
+
+        assertThat(farm.listChanges(FinalState.LANDED)).startsWith("fix");
+    }
+
     @Test
     void lostBuildsDoNotHoldTheFix() {
         breakMainline(/* followsPush= */ true);
@@ -281,14 +303,32 @@ class WaitExitTest {
         assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("fix", "feature", "later");
     }
 
-    @Test
-    void mainlineThatHangsIsBrokenAfterFourTimeouts() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void mainlineThatHangsIsBrokenAfterTwoTimeouts(int workerCount) {
+        farm = new VirtualFarm(Policy.DEFAULT, workerCount, 8);
         farm.pushDirectly();
         farm.setModel(run -> VirtualFarm.limitDuration(PASS.report(), Duration.ofDays(1), Duration.ofMinutes(1)));
         farm.pushDirectly(IntStream.range(0, 64).mapToObj(index -> "t" + index).toArray(String[]::new));
-        farm.runSeconds(4 * 60 + 10);
+        farm.runSeconds(2 * 60 + 10);
 
         assertThat(farm.queue.getMainline().getBreakage()).isNotNull();
+    }
+
+    @Test
+    void workerThatHangsDoesNotBreakTheMainline() {
+        farm = new VirtualFarm(Policy.DEFAULT, 1, 8);
+        farm.addWorker("hanging", 100);
+        farm.pushDirectly();
+        farm.setModel(run -> VirtualFarm.limitDuration(
+                PASS.report(),
+                Duration.ofSeconds(run.workerName().equals("hanging") ? 100 : 1),
+                Duration.ofMinutes(1)));
+        farm.pushDirectly("a", "b", "c", "d");
+        farm.runMinutes(5);
+
+        assertThat(farm.queue.getMainline().isVerified()).isTrue();
+        assertThat(farm.listEvents(LogEvent.MainlineBroken.class)).isEmpty();
     }
 
     @Test
