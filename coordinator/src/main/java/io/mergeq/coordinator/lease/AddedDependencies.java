@@ -50,13 +50,12 @@ final class AddedDependencies {
     /** Returns {@code report} of {@code slotHolder} with the failed targets that the state machine may rely on. */
     BuildReport correctReport(Build slotHolder, BuildReport report) {
         List<String> failedTargets = report.failedTargets();
-        if (failedTargets.isEmpty() || !hasRepository()) {
+        BuildId parent = slotHolder.getSpec().parent();
+        // The run of a job outlives its build if another job has decided the result.
+        Build build = parent == null ? slotHolder : store.getView().getLedger().findChargedBuild(parent);
+        if (build == null || failedTargets.isEmpty() || !hasRepository()) {
             return report;
         }
-        BuildId parent = slotHolder.getSpec().parent();
-        Build build = parent == null
-                ? slotHolder
-                : Objects.requireNonNull(store.getView().getLedger().findChargedBuild(parent));
         if (build.getKind() != BuildKind.MAINLINE_CHECK) {
             return mayHaveUnlistedCause(build, failedTargets) ? report.withFailedTargets(List.of()) : report;
         }
