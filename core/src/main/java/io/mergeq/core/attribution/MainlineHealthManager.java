@@ -124,7 +124,7 @@ final class MainlineHealthManager {
             // Later direct pushes may keep the mainline unverified, which must not prolong the holds for earlier ones.
             holds.releaseRepairedChanges(change -> reducesPush
                     && isHeldForPush(change)
-                    && (verifiesPush
+                    && ((verifiesPush && mayVerifyHold(check, change))
                             || !state.mainline.unverifiedTargets.intersects(
                                     change.getSpec().targets())));
         }
@@ -148,6 +148,14 @@ final class MainlineHealthManager {
     private static boolean isHeldForPush(PendingChange change) {
         return change.holdReason == HoldReason.MAINLINE_REWRITTEN
                 || change.holdReason == HoldReason.MAINLINE_UNVERIFIED;
+    }
+
+    /** Returns false if {@code check} can only have verified another push than the one for which {@code change} is held. */
+    private boolean mayVerifyHold(AttributionCheck check, PendingChange change) {
+        return state.rulesVersion < RulesVersion.V4
+                || (check.fundedAtMs() >= change.getHoldHistory().heldAtMs()
+                        && TargetSet.intersectsSorted(
+                                check.targets(), change.getSpec().targets()));
     }
 
     /** The targets of {@code previous} that a later check covers and does not name are no longer part of the fault. */

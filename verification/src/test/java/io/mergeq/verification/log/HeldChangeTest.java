@@ -7,10 +7,12 @@ import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.attribution.AttributionCheck.Purpose;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.MergeFailure;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
@@ -197,6 +199,24 @@ class HeldChangeTest {
         }
 
         assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("endless");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"app", "lib"})
+    void checkFromBeforeAForcePushEndsNoHold(String checkedTarget) {
+        farm.pushDirectly();
+        farm.setModel(run -> PASS);
+        farm.pushDirectly(checkedTarget);
+        farm.submitChange("change", "app");
+        farm.runSeconds(2);
+        MainlineUpdate rewrite = new MainlineUpdate(
+                farm.queue.getMainline().getCommit(), "rewritten", true, List.of("app"), false, List.of(), List.of());
+        farm.applyCommand(new MainlineCommand.UpdateMainline(rewrite, farm.queue.getNextSequence()));
+        farm.runSeconds(15);
+        assertThat(farm.listEvents(LogEvent.ChangeReleased.class)).isEmpty();
+
+        farm.runSeconds(45);
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("change");
     }
 
     @Test
