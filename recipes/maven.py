@@ -255,6 +255,9 @@ def list_error_locations(line: str) -> list[str]:
 
 def build_targets(names: list[str] | None, arguments: list[str]) -> int:
     selection = []
+    if names is not None:
+        # A plugin of an aggregator can check the files of the modules below it.
+        names = [name for name in read_modules() if any(Path(other).is_relative_to(name) for other in names)]
     if names is not None and len(find_reachable(names, list_dependencies)) < len(read_modules()):
         add_transitive_ids(arguments)
     # --also-make ignores the modules that a plugin's settings name, or that an artifact from a Maven repository uses.

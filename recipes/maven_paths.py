@@ -109,6 +109,27 @@ def match_modules(path: Path, directory: Path, module_directories: set[Path]) ->
     return owner | {other for other in module_directories if all(map(fnmatch.fnmatchcase, other.parts, patterns)) and other not in directory.parents}
 
 
+@functools.cache
+def list_file_sets(project: ElementTree.Element) -> list[tuple[set[str], set[str]]]:
+    """Returns the values and the patterns of each resource or plugin configuration that includes a pattern with a leading wildcard."""
+    file_sets = []
+    for scope in (element for tag in ("configuration", "resource", "testResource") for element in project.iterfind(f".//{{*}}{tag}")):
+        items = (item for element in scope.iter() for item in [(element.tag, element.text or ""), *element.attrib.items()])
+        words = {word for name, value in items if "exclude" not in name.lower() for word in SEPARATOR.split(value.replace("\\", "/"))}
+        if patterns := {word for word in words if "/" in word and re.search(r"[*?]", word.split("/")[0])}:
+            file_sets.append((words - patterns, patterns))
+    return file_sets
+
+
+def list_pattern_paths(project: ElementTree.Element, directory: Path, properties: dict[str, set[str]]) -> Iterator[Path]:
+    """Returns the patterns that start in a parent of `directory`, because a setting beside them names that parent."""
+    for values, patterns in list_file_sets(project):
+        words = (word for value in values for word in itertools.islice(expand_properties(value, properties), MAX_EXPANSION_COUNT))
+        paths = (path for word in words if ROOT in word or word.startswith(("..", "./..")) for path in list_paths(f"{word}/", directory))
+        for base in {Path(os.path.normpath(path)) for path in paths} & set(directory.parents):
+            yield from (base / pattern.replace("?", "*") for pattern in patterns)
+
+
 def find_named_modules(lineage: dict[Path, ElementTree.Element], module_directories: set[Path]) -> set[Path]:
     """Returns the directories of the modules that the first POM of `lineage` names, itself or through its ancestors."""
     directory = next(iter(lineage)).parent
@@ -120,6 +141,7 @@ def find_named_modules(lineage: dict[Path, ElementTree.Element], module_director
             words.update(SEPARATOR.split(text))
     top_names = {other.parts[0] for other in module_directories if other.parts}
     paths = {Path(os.path.normpath(path)) for word in words for path in list_paths(word, directory)}
+    paths.update(path for project in lineage.values() for path in list_pattern_paths(project, directory, properties))
     # Most paths lie in no module, and need no search.
     candidates = (path for path in paths if path.parts and (path.parts[0] in top_names or re.search(r"[*$]", path.parts[0])))
     return {other for path in candidates for other in match_modules(path, directory, module_directories)}

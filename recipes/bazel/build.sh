@@ -5,7 +5,9 @@ directory=$(mktemp -d)
 trap 'rm -r "$directory"' EXIT
 
 # Bazel matches the expression against the whole list, which it formats as [a, b].
-bazel query "$@" '//... except attr(tags, "(^\[|, )manual(, |\]$)", //...)' >"$directory/rules"
+# The options override those that an rc file sets for interactive queries.
+bazel query "$@" --output=label --noline_terminator_null --noconsistent_labels --noinfer_universe_scope --universe_scope= \
+    '//... except attr(tags, "(^\[|, )manual(, |\]$)", //...)' >"$directory/rules"
 # The target command does not see the packages of a submodule, so any change can affect them.
 git config --file .gitmodules --get-regexp '^submodule\..*\.path$' >"$directory/submodules" || true
 python3 - "$MERGEQ_TARGETS_FILE" "$directory/rules" "$directory/submodules" >"$directory/selected" <<'END'

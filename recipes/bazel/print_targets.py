@@ -25,6 +25,11 @@ RC_IMPORT = re.compile(r"^\s*(?:try-)?import\s+(?:%workspace%/)?(\S+)", re.MULTI
 # An input that Bazel cannot load may depend on any rule, so this target does.
 UNKNOWN_INPUT = "unknown-input"
 PARTIAL_RESULT_STATUS = 3
+# These override the options that an rc file sets for interactive queries.
+QUERY_OPTIONS = (
+    "--output=xml --order_output=no --noconsistent_labels --norelative_locations --xml:line_numbers --noxml:default_values"
+    " --implicit_deps --tool_deps --nodep_deps --include_aspects --aspect_deps=conservative --noinfer_universe_scope --universe_scope="
+)
 
 
 def decode_name(name: str) -> str:
@@ -39,7 +44,7 @@ def run_query(expression: str, *options: str) -> dict[str, ElementTree.Element]:
     """Returns the rules, package groups and files by label."""
     with tempfile.NamedTemporaryFile("w", encoding="utf-8") as file:
         print(expression, file=file, flush=True)
-        command = ["bazel", "query", "--output=xml", "--order_output=no", *sys.argv[1:], *options, f"--query_file={file.name}"]
+        command = ["bazel", "query", *sys.argv[1:], *QUERY_OPTIONS.split(), *options, f"--query_file={file.name}"]
         result = subprocess.run(command, stdout=subprocess.PIPE, check=False)
     if result.returncode and not (result.returncode == PARTIAL_RESULT_STATUS and "--keep_going" in options):
         sys.exit(result.returncode)

@@ -27,7 +27,13 @@ import org.junit.jupiter.api.io.TempDir;
 class BazelRecipeIT {
     private static final Path RECIPE_DIRECTORY =
             Path.of("../recipes/bazel").toAbsolutePath().normalize();
-    private static final String BAZELRC = "common --noenable_bzlmod --experimental_repository_disable_download\n";
+
+    /** The recipe must override each option of {@code query}. */
+    private static final String BAZELRC = """
+            common --noenable_bzlmod --experimental_repository_disable_download
+            query --output=label_kind --null --consistent_labels --relative_locations --noxml:line_numbers
+            query --noimplicit_deps --notool_deps --nonodep_deps --aspect_deps=off --universe_scope=@absent//...
+            """;
 
     @TempDir
     Path directory;

@@ -188,7 +188,7 @@ class RecipesIT {
         assertThat(listAffectedTargets("maven", "money/src/Money.java"))
                 .containsExactlyInAnyOrder("money", "child", "literal", "remote", "shared", "two");
         assertBuildStatus("maven", "shared", 1);
-        assertThat(outputDirectory.resolve("output")).content().contains("./money/pom.xml,./shared/pom.xml");
+        assertThat(outputDirectory.resolve("output")).content().contains("./money/pom.xml,./pom.xml,./shared/pom.xml");
 
         writePom(".", "root", "<modules><module>${variant}</module></modules>");
         assertThat(listAffectedTargets("maven", "money/src/Money.java")).contains("literal");
@@ -204,6 +204,8 @@ class RecipesIT {
                 "<directory>../../libs</directory>",
                 "<directory>../../libs/${defined.by.a.plugin}/src</directory>",
                 "<directory>../..</directory><include>libs/money/src/*.java</include>",
+                "<directory>../..</directory><includes><include>*/money/src/*.java</include></includes>",
+                "<fileset dir='${main.basedir}' includes='l*/*/src/*.java' excludes='**/target/**'/>",
                 "<directory>..\\..\\libs\\money</directory>",
                 "<arguments>-o out -I../../libs/money/api.yaml</arguments>",
                 "<urls>a.yaml,file:${basedir}/../../libs/money/api.yaml</urls>",
@@ -313,7 +315,7 @@ class RecipesIT {
         writePom("unknown", "unknown", "");
         writePom("extra", "extra", "");
         assertBuildStatus("maven", "app", 0);
-        assertThat(outputDirectory.resolve("output")).content().contains(" ./app/pom.xml,./money/pom.xml ");
+        assertThat(outputDirectory.resolve("output")).content().contains(" ./app/pom.xml,./money/pom.xml,./pom.xml ");
 
         writeFile("mvnw", "#!/bin/sh\nexit 1\n");
         assertThat(listAffectedTargets("maven", "money/src/A.java")).containsExactlyInAnyOrder("money", "app", "plain");

@@ -175,6 +175,13 @@ final class Checkout {
         }
     }
 
+    /** Searches the text files, including those of submodules. */
+    boolean mayContainText(String text) throws GitException {
+        return git.runUnchecked("", List.of("grep", "--no-index", "-qIF", "-e", text))
+                        .exitStatus()
+                != 1;
+    }
+
     /** Git does not rewrite an unchanged file whose attributes, such as its line endings, have changed. */
     private boolean changesAttributes(String commit) throws IOException {
         return git.runCommand("diff-tree", "-r", "-z", "--name-only", "HEAD", commit, "--").splitFields().stream()

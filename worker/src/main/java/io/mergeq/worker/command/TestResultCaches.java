@@ -1,7 +1,7 @@
 package io.mergeq.worker.command;
 
-import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
+import io.mergeq.git.GitException;
 import io.mergeq.sandbox.CacheLayer;
 import io.mergeq.sandbox.FileTrees;
 import io.mergeq.sandbox.Sandbox;
@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 
 /**
  * Makes build tools run tests again in a check of the mainline, where a cached pass would hide a broken environment.
@@ -29,26 +30,49 @@ final class TestResultCaches {
     private static final String GRADLE_SCRIPT =
             "gradle.beforeProject { it.tasks.withType(AbstractTestTask).configureEach { outputs.upToDateWhen { false } } }\n";
 
+    private static final String MAVEN_FILE_NAME = ".mavenrc";
+    private static final String MAVEN_OPTION = "-Dmaven.build.cache.skipCache=true";
+    private static final String MAVEN_SETTING = "\nMAVEN_OPTS=\"${MAVEN_OPTS-} " + MAVEN_OPTION + "\"\n";
+
+    /** Go ignores an unknown setting in it, but its value is part of the key of every test result. */
+    private static final String GO_VARIABLE = "GODEBUG";
+
+    /** These also reach a tool that does not read {@link #MAVEN_FILE_NAME}, and a command that replaces {@link #GO_VARIABLE}. */
     private static final Map<String, String> OPTIONS_BY_VARIABLE =
-            Map.of("MAVEN_OPTS", "-Dmaven.build.cache.skipCache=true", "GOFLAGS", "-count=1");
+            Map.of("MAVEN_OPTS", MAVEN_OPTION, "GOFLAGS", "-count=1");
 
     private TestResultCaches() {}
 
-    /** Returns the variables to add to {@code environment}. */
-    static Map<String, String> createVariables(Map<String, String> environment) {
-        return Map.copyOf(Maps.transformEntries(
-                OPTIONS_BY_VARIABLE, (name, option) -> environment.getOrDefault(name, "") + " " + option));
+    /**
+     * Returns the variables to add to {@code environment}. It omits a variable of options that the project uses, because
+     * {@code go build $(GOFLAGS)} or {@code GOFLAGS ?= -tags=a} would make a check run other commands than a build.
+     */
+    static Map<String, String> createVariables(Map<String, String> environment, Checkout checkout) throws GitException {
+        Map<String, String> variables = new HashMap<>();
+        String prefix = environment.containsKey(GO_VARIABLE) ? environment.get(GO_VARIABLE) + "," : "";
+        variables.put(GO_VARIABLE, prefix + "mergeqcheck=" + UUID.randomUUID());
+        for (Map.Entry<String, String> entry : OPTIONS_BY_VARIABLE.entrySet()) {
+            if (!environment.containsKey(entry.getKey()) && !checkout.mayContainText(entry.getKey())) {
+                variables.put(entry.getKey(), entry.getValue());
+            }
+        }
+        return variables;
     }
 
-    static void addSettings(CacheLayer layer) throws IOException {
-        Path file = layer.getUpperDirectory().resolve(BAZEL_FILE_NAME);
+    private static void appendSetting(CacheLayer layer, String fileName, String setting) throws IOException {
+        Path file = layer.getUpperDirectory().resolve(fileName);
         for (Path directory : layer.lowerDirectories()) {
-            if (Files.isRegularFile(directory.resolve(BAZEL_FILE_NAME), LinkOption.NOFOLLOW_LINKS)) {
-                Files.write(file, Files.readAllBytes(directory.resolve(BAZEL_FILE_NAME)));
+            if (Files.isRegularFile(directory.resolve(fileName), LinkOption.NOFOLLOW_LINKS)) {
+                Files.write(file, Files.readAllBytes(directory.resolve(fileName)));
                 break;
             }
         }
-        Files.writeString(file, BAZEL_SETTING, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        Files.writeString(file, setting, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    }
+
+    static void addSettings(CacheLayer layer) throws IOException {
+        appendSetting(layer, BAZEL_FILE_NAME, BAZEL_SETTING);
+        appendSetting(layer, MAVEN_FILE_NAME, MAVEN_SETTING);
         Path script = layer.getUpperDirectory().resolve(GRADLE_FILE_NAME);
         Files.createDirectories(script.getParent());
         Files.writeString(script, GRADLE_SCRIPT);
@@ -73,6 +97,9 @@ final class TestResultCaches {
         Files.writeString(
                 directory.resolve(BAZEL_FILE_NAME),
                 "try-import '" + home.resolve(BAZEL_FILE_NAME) + "'" + BAZEL_SETTING);
+        String mavenFile = "'" + home.resolve(MAVEN_FILE_NAME).toString().replace("'", "'\\''") + "'";
+        Files.writeString(
+                directory.resolve(MAVEN_FILE_NAME), "[ ! -f " + mavenFile + " ] || . " + mavenFile + MAVEN_SETTING);
         Map<String, String> variables = new HashMap<>();
         if (!sandbox.isHomeLayered()) {
             linkEntries(home, directory);
@@ -101,6 +128,7 @@ final class TestResultCaches {
     static void removeSettings(CacheLayer layer) throws IOException, InterruptedException {
         FileTrees.deletePaths(
                 layer.getUpperDirectory().resolve(BAZEL_FILE_NAME),
+                layer.getUpperDirectory().resolve(MAVEN_FILE_NAME),
                 layer.getUpperDirectory().resolve(GRADLE_FILE_NAME));
     }
 }

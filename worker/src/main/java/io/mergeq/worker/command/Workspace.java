@@ -42,6 +42,7 @@ final class Workspace {
     private CompilerCacheExchange.@Nullable Storage compilerStorage;
     private boolean rerunsTests;
     private Map<String, String> homeVariables = Map.of();
+    private Map<String, String> checkVariables = Map.of();
     private CompletableFuture<?> task = CompletableFuture.allOf();
 
     Workspace(Path directory, ProcessMarker marker, Mirror mirror, Sandbox sandbox, SlotCaches caches, int index) {
@@ -95,7 +96,7 @@ final class Workspace {
             compilerStorage.addVariables(variables);
         }
         if (rerunsTests) {
-            variables.putAll(TestResultCaches.createVariables(variables));
+            variables.putAll(checkVariables);
             variables.putAll(homeVariables);
         }
         return variables;
@@ -191,6 +192,9 @@ final class Workspace {
     void prepareBuild(BuildCommits commits, String command, List<String> targets)
             throws IOException, InterruptedException {
         checkout.resetToCommit(commits, rerunsTests);
+        if (rerunsTests) {
+            checkVariables = TestResultCaches.createVariables(sandbox.getEnvironment(), checkout);
+        }
         FileTrees.deletePaths(getBuildDirectory());
         Files.createDirectories(getBuildDirectory());
         Files.writeString(getScriptFile(), ShellScript.createJobScript(command));

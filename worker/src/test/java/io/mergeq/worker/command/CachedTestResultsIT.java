@@ -73,7 +73,7 @@ class CachedTestResultsIT {
                 func TestService(t *testing.T) { if _, e := os.Stat("%s"); e != nil { t.Fatal(e) } }
                 """.formatted(service)));
 
-        assertOnlyTheCheckFails("go build ./...\ngo test ./...");
+        assertOnlyTheCheckFails("GOFLAGS=-mod=mod\ngo build ./...\ngo test ./...");
     }
 
     @Test

@@ -348,6 +348,30 @@ class CheckoutContentTest {
     }
 
     @Test
+    void checkLeavesTheOptionVariablesOfAProjectUnset() throws IOException {
+        String command = "echo \"go:$GOFLAGS maven:$MAVEN_OPTS\"; . ~/.mavenrc; echo $MAVEN_OPTS ${GODEBUG%=*}";
+        String option = "-Dmaven.build.cache.skipCache=true";
+        SandboxConfig sandbox = new SandboxConfig(
+                SandboxConfig.Type.NONE,
+                List.of(),
+                List.of(),
+                List.of("HOME=" + directory + "/home"),
+                Optional.empty());
+        try (ExecutorFixture fixture = new ExecutorFixture(
+                directory.resolve("worker"),
+                new BuildConfig(remote.getUrl(), command, ExecutorFixture.LONG_DURATION, sandbox),
+                Duration.ZERO)) {
+            assertThat(fixture.getLog(fixture.startBuild(BuildKind.MAINLINE_CHECK, remote.resolveRevision("main"))))
+                    .contains("\ngo:-count=1 maven:" + option + "\n");
+
+            String mainline = remote.pushToMainline(Map.of("a/Makefile", "GOFLAGS ?= -tags=a\nMAVEN_OPTS ?= -Xmx4g\n"));
+
+            assertThat(fixture.getLog(fixture.startBuild(BuildKind.MAINLINE_CHECK, mainline)))
+                    .contains("\ngo: maven:\n" + option + " mergeqcheck\n");
+        }
+    }
+
+    @Test
     void hasContentOfLfsFiles() throws IOException {
         String content = "large content\n";
         String hash = Hashing.sha256().hashString(content, UTF_8).toString();
