@@ -31,6 +31,8 @@ public final class SubmoduleMirrors {
     /** The atomic group keeps the host, to which the credentials of the URL belong. */
     private static final Pattern LAST_PATH_SEGMENT = Pattern.compile("^((?>\\w+://[^/]*/|[^/]*:|/).*?)[^/]+/$");
 
+    private static final String DEFAULT_BRANCH_REF = "refs/mergeq/default-branch";
+
     private final Map<String, SubmoduleTags> tagsByUrl = new ConcurrentHashMap<>();
     private final Path directory;
     private final String parentUrl;
@@ -63,8 +65,9 @@ public final class SubmoduleMirrors {
         String resolvedUrl = resolveUrl(parentUrl, url);
         // A change could otherwise read any repository that the worker's credentials can read.
         if (!landedUrls.contains(resolvedUrl)) {
-            throw new GitException(INVALID_SUBMODULE + ": the mainline's .gitmodules does not list "
-                    + Git.redactCredentials(url) + "; first land a change that only adds its entry to that file");
+            throw new GitException(
+                    INVALID_SUBMODULE + ": the mainline's .gitmodules does not list " + Git.redactCredentials(url)
+                            + ", or only with 'update = none'; first land a change that only adds an entry for it to that file");
         }
         Mirror mirror = openMirror(resolvedUrl);
         if (mirror.containsCommits(List.of(commit))) {
@@ -89,6 +92,19 @@ public final class SubmoduleMirrors {
             }
         }
         return mirror;
+    }
+
+    /** Returns the tip of the default branch of {@code url}, for which {@link #fetchCommit} has succeeded. */
+    public String fetchDefaultBranch(String url) throws IOException {
+        Mirror mirror = openMirror(resolveUrl(parentUrl, url));
+        synchronized (mirror) {
+            try {
+                mirror.fetchRefs(List.of("+HEAD:" + DEFAULT_BRANCH_REF)).requireSuccess();
+            } catch (GitException e) {
+                throw classifyFetchError(url, "HEAD", String.valueOf(e.getMessage()));
+            }
+            return mirror.getGit().runCommand("rev-parse", DEFAULT_BRANCH_REF).getFirstLine();
+        }
     }
 
     private static GitException classifyFetchError(String url, String commit, String message) {

@@ -32,7 +32,7 @@ final class Checkout {
     private static final Logger LOGGER = LoggerFactory.getLogger(Checkout.class);
     private static final Duration GIT_TIMEOUT = Duration.ofMinutes(30);
 
-    private static final String LFS_SETTINGS_FILE = ".lfsconfig";
+    static final String LFS_SETTINGS_FILE = ".lfsconfig";
 
     /** Git starts this filter only for LFS files. It runs in the mirror, which has the remote and stores the downloads. */
     private static final String WORKER_CONFIG = """
@@ -215,7 +215,7 @@ final class Checkout {
         Set<String> landedUrls = new HashSet<>(inheritedUrls);
         List<Submodule> landedSubmodules = new ArrayList<>();
         for (String landedCommit : landedCommits) {
-            if (!submodules.isEmpty() && mirror.containsCommits(List.of(landedCommit))) {
+            if (!submodules.isEmpty()) {
                 landedUrls.addAll(readUrls(landedCommit));
                 landedSubmodules.addAll(Submodule.listSubmodules(git, landedCommit));
             }
@@ -231,16 +231,16 @@ final class Checkout {
                         directory.resolve(submodule.path()),
                         gitDirectory.resolve("submodule-" + submoduleCheckouts.size()),
                         mirror.getSubmodules().fetchCommit(submodule.url(), submodule.commit(), landedUrls));
-                checkout.resetTree(new BuildCommits(submodule.commit(), submodule.commit(), submodule.commit()), false);
-                checkout.checkOutSubmodules(
-                        submodule.commit(),
-                        landedSubmodules.stream()
-                                .filter(landed -> landed.path().equals(submodule.path())
-                                        || resolveUrl(landed).equals(resolvedUrls))
-                                .map(Submodule::commit)
-                                .toList(),
-                        landedUrls,
-                        pendingUrls);
+                List<String> pins = landedSubmodules.stream()
+                        .filter(landed -> landed.path().equals(submodule.path())
+                                || resolveUrl(landed).equals(resolvedUrls))
+                        .map(Submodule::commit)
+                        .toList();
+                SubmoduleSettings settings =
+                        new SubmoduleSettings(mirror.getSubmodules(), checkout.mirror, submodule, pins, landedUrls);
+                checkout.resetTree(
+                        new BuildCommits(settings.findLfsCommit(), submodule.commit(), submodule.commit()), false);
+                checkout.checkOutSubmodules(submodule.commit(), settings.listUrlCommits(), landedUrls, pendingUrls);
                 submoduleCheckouts.add(checkout);
             }
         }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param url null if {@code git clone --recurse-submodules} would not fetch it
  */
 record Submodule(String path, String commit, @Nullable String url) {
-    private static final String SETTINGS_FILE = ".gitmodules";
+    static final String SETTINGS_FILE = ".gitmodules";
     private static final String ENTRY_PREFIX = "160000 commit ";
 
     static List<Submodule> listSubmodules(Git git, String commit) throws GitException {

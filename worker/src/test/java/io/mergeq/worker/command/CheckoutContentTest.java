@@ -28,6 +28,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -203,6 +204,48 @@ class CheckoutContentTest {
         try (ExecutorFixture fixture = createFixture("cat moved/lib/file")) {
             assertThat(runBuild(fixture, change)).endsWith("\ninner\nmergeq: passed\n");
         }
+    }
+
+    @Test
+    void replacesAPrunedCommitOfASubmoduleThatHasANestedOne() throws IOException {
+        TestRemote library = new TestRemote(directory.resolve("library"));
+        TestRemote inner = new TestRemote(directory.resolve("library/inner"));
+        landSubmodule(library, inner.pushToMainline(Map.of("file", "inner\n")), "inner/remote.git");
+        landSubmodule(remote, "1".repeat(40), "library/remote.git");
+        try (ExecutorFixture fixture = createFixture("cat lib/lib/file")) {
+            assertThat(runBuild(fixture, createPinChange(library.resolveRevision("main"))))
+                    .endsWith("\ninner\nmergeq: passed\n");
+        }
+    }
+
+    @Test
+    void unlandedCommitOfASubmoduleDoesNotChooseItsLfsServer() throws IOException {
+        requireGitLfs();
+        String hash = Hashing.sha256().hashString("x\n", UTF_8).toString();
+        String storeUrl = new TestRemote(directory.resolve("store")).getUrl();
+        Path store = Path.of(storeUrl, "lfs/objects", hash.substring(0, 2), hash.substring(2, 4));
+        Files.writeString(Files.createDirectories(store).resolve(hash), "x\n");
+        Map<String, String> settings = Map.of(".lfsconfig", "[lfs]\nurl = file://" + storeUrl + "\n");
+        TestRemote library = new TestRemote(directory.resolve("library"));
+        landSubmodule(
+                remote,
+                library.pushToMainline(Map.of(".gitattributes", "*.bin filter=lfs -text\n")),
+                "library/remote.git");
+        Map<String, String> files = new HashMap<>(settings);
+        files.put("a.bin", "version https://git-lfs.github.com/spec/v1\noid sha256:" + hash + "\nsize 2\n");
+        GitChange change = createPinChange(library.createBranch("server", files).commit());
+        try (ExecutorFixture fixture = createFixture("cat lib/a.bin")) {
+            assertThat(runBuild(fixture, change)).contains("mergeq: failed: cannot check out the tree");
+
+            library.pushToMainline(settings);
+            assertThat(runBuild(fixture, change)).endsWith("\nx\nmergeq: passed\n");
+        }
+    }
+
+    private GitChange createPinChange(String commit) throws IOException {
+        String base = remote.checkOutRevision("main");
+        remote.getCloneGit().runCommand("update-index", "--cacheinfo", "160000," + commit + ",lib");
+        return new GitChange("pin", remote.commitAndPush("pin", "Update the submodule"), List.of(base));
     }
 
     private static void landSubmodule(TestRemote parent, String commit, String siblingPath) throws IOException {

@@ -1,0 +1,8 @@
+# An unlanded submodule commit chose the LFS server
+
+A model, as tester, moved a submodule to a pull request's commit with an `.lfsconfig`, and the worker contacted that server. A submodule's own commit counted as landed.
+
+Its file now applies only if the mainline's commit of that submodule has the same. Otherwise that of the submodule's default branch does. Using only the mainline's commit was rejected,
+because a new submodule with its own LFS server could then never land.
+
+**Test.** `CheckoutContentTest.unlandedCommitOfASubmoduleDoesNotChooseItsLfsServer`. The cost is one more fetch in such a build.
