@@ -3,6 +3,7 @@ package io.mergeq.config.shell;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -36,6 +37,16 @@ public final class ShellScript {
             return createScript(command, /* refusesAmbiguity= */ false);
         } catch (IllegalArgumentException e) {
             return "set -e -o pipefail; " + normalizeLines(command);
+        }
+    }
+
+    /** Returns the refusal if {@link #createJobScript} would miss failures that an earlier release reports. */
+    public static Optional<String> findJobRefusal(String command) {
+        try {
+            createScript(command, /* refusesAmbiguity= */ false);
+            return Optional.empty();
+        } catch (IllegalArgumentException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 

@@ -15,6 +15,7 @@ import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
+import io.mergeq.git.landing.JobFile;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -166,6 +167,15 @@ final class BuildRunner {
         BuildOrigins origins = new BuildOrigins(mirror.getGit(), mainlineCommit, applied);
         BuildContext build = new BuildContext(request, workspace, origins, control, log);
         RequiredJob job = request.job();
+        // A leader of an earlier release accepts such a job, and would land the change on a pass that hides a failure.
+        Optional<String> refusal = job == null || request.changes().isEmpty()
+                ? Optional.empty()
+                : JobRepair.findRefusal(mirror.getGit(), commits, job);
+        if (refusal.isPresent()) {
+            control.awaitStopRequest(PENDING_SETTINGS_BACKOFF);
+            return createReport(
+                    BuildResult.CANCELLED, "waiting for the repair of " + JobFile.PATH + ": " + refusal.get());
+        }
         BuildReport report = runCommand(build, commits, job == null ? config.command() : job.command());
         if (report.result() == BuildResult.PASSED) {
             workspace.retainCache(origins);

@@ -1,6 +1,7 @@
 package io.mergeq.worker.command;
 
 import io.mergeq.config.ConfigException;
+import io.mergeq.config.shell.ShellScript;
 import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
@@ -15,6 +16,19 @@ import java.util.Optional;
  * @param command the job's new command, unless the job is removed or moves to other workers
  */
 record JobRepair(Optional<String> command) {
+    /** Returns why {@code job} cannot decide on a change, unless the tip of {@code commits} has repaired the file. */
+    static Optional<String> findRefusal(Git git, BuildCommits commits, RequiredJob job) throws GitException {
+        Optional<String> refusal = ShellScript.findJobRefusal(job.command());
+        try {
+            if (refusal.isPresent()) {
+                JobFile.loadJobs(git, commits.tip(), pattern -> true);
+            }
+            return Optional.empty();
+        } catch (ConfigException e) {
+            return refusal;
+        }
+    }
+
     /** Returns the repair of {@code job} that the head of {@code commits} makes, if it is one. */
     static Optional<JobRepair> findRepair(Git git, BuildCommits commits, RequiredJob job) throws GitException {
         List<String> paths = git.runCommand("diff-tree", "-r", "-z", "--name-only", commits.base(), commits.tip(), "--")

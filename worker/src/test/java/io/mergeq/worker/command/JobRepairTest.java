@@ -28,9 +28,11 @@ class JobRepairTest {
         "false, test, exit 2, old, FAILED",
         "false, test, true, edited, FAILED",
         "test -z $MERGEQ_CHANGE_ID, renamed, true, old, FAILED",
-        "git diff --quiet origin/main, test, true, old, FAILED"
+        "git diff --quiet origin/main, test, true, old, FAILED",
+        "shopt -s lastpipe; false && true; true, test, true, edited, PASSED",
+        "shopt -s lastpipe; false && true; true, test, shopt -s lastpipe; false && true; true, edited, CANCELLED"
     })
-    void passesOnlyAPureRepairOfAJobThatFailsWithoutIt(
+    void passesOnlyARepairOfAJobThatIsRefusedOrFailsWithoutIt(
             String oldCommand,
             String newName,
             String newCommand,
