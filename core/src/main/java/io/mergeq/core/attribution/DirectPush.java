@@ -1,5 +1,6 @@
 package io.mergeq.core.attribution;
 
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.ledger.BuildId;
 import java.util.List;
 
@@ -17,6 +18,13 @@ public record DirectPush(List<String> targets, BuildId firstBuild, long nextSequ
 
     /** Returns whether a pass of {@code check} verifies some of the targets. Before rules version 4 it must verify all. */
     public boolean isReducedBy(AttributionCheck check, int rulesVersion) {
-        return !firstBuild.isAfter(check.build()) && check.job() == null && check.coversPart(targets, rulesVersion);
+        return check.job() == null && isBuiltBy(check, rulesVersion);
+    }
+
+    /** Like {@link #isReducedBy}, and from rules version 4 on also for a check of one job. */
+    boolean isBuiltBy(AttributionCheck check, int rulesVersion) {
+        return !firstBuild.isAfter(check.build())
+                && (check.job() == null || rulesVersion >= RulesVersion.V4)
+                && check.coversPart(targets, rulesVersion);
     }
 }

@@ -68,7 +68,7 @@ public final class EvidenceRecorder implements Attributor {
         }
     }
 
-    /** A push joins the previous one unless a running check may verify that one alone. */
+    /** A push joins the previous one unless a running check builds that one alone. */
     @Override
     public void recordDirectPush(List<String> targets) {
         if (targets.isEmpty()) {
@@ -82,8 +82,7 @@ public final class EvidenceRecorder implements Attributor {
         if (pushes.size() >= MAX_DIRECT_PUSHES
                 || (!pushes.isEmpty()
                         && attribution.runningChecks.values().stream()
-                                .noneMatch(check ->
-                                        pushes.get(pushes.size() - 1).isReducedBy(check, state.rulesVersion)))) {
+                                .noneMatch(check -> pushes.get(pushes.size() - 1).isBuiltBy(check, state.rulesVersion)))) {
             DirectPush previous = pushes.remove(pushes.size() - 1);
             pushedTargets.addAll(previous.targets());
             nextSequence = previous.nextSequence();

@@ -183,6 +183,26 @@ class RequiredJobsPlanningTest {
                 .containsExactly("ios");
     }
 
+    @Test
+    void pushesToAnotherTargetPostponeNoBreakage() {
+        failingRuns = run -> true;
+        pushDirectly("server0");
+        for (int index = 0; index < 20 && queue.getMainline().getBreakage() == null; index++) {
+            long pushAtMs = nowMs + JOB_DURATION_MS / 2;
+            runUntil(() -> nowMs >= pushAtMs);
+            pushDirectly("ios");
+        }
+
+        assertThat(queue.getMainline().getBreakage()).isNotNull();
+    }
+
+    private void pushDirectly(String target) {
+        applyCommand(new MainlineCommand.UpdateMainline(
+                new MainlineUpdate(
+                        queue.getMainline().getCommit(), "push-" + nowMs, false, List.of(target), false, List.of(), List.of()),
+                queue.getNextSequence()));
+    }
+
     private static Violation findViolation(List<LogEntry> entries) {
         HistoryChecker checker = HistoryChecker.forCluster(0);
         entries.forEach(checker::checkEntry);
