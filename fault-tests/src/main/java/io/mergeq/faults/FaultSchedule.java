@@ -99,13 +99,13 @@ public final class FaultSchedule {
     private void awaitEndOfFault(LocalNode target, long durationMs) throws IOException, InterruptedException {
         ProxyNetwork network = cluster.getNetwork();
         long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(durationMs);
-        while (System.nanoTime() - deadlineNs < 0) {
+        do {
             network.resetConnections(protectedWorkerName.get().stream()
                     .map(worker -> network.getLink(worker, target.name()))
                     .toList());
             TimeUnit.NANOSECONDS.sleep(
                     Math.min(TimeUnit.MILLISECONDS.toNanos(RESET_INTERVAL_MS), deadlineNs - System.nanoTime()));
-        }
+        } while (System.nanoTime() - deadlineNs < 0);
     }
 
     /** Most faults end around the suspicion timeout. A quarter of those that stop renewals end around the lease's expiry. */

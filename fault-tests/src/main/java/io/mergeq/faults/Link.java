@@ -11,6 +11,15 @@ final class Link {
     static final long BLOCKED = Long.MAX_VALUE;
 
     private final List<Long> delaysMs = new ArrayList<>();
+    private int resetCount;
+
+    synchronized void recordReset() {
+        resetCount++;
+    }
+
+    synchronized int getResetCount() {
+        return resetCount;
+    }
 
     synchronized void addFault(Long delayMs) {
         delaysMs.add(delayMs);

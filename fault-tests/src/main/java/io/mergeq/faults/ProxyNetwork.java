@@ -52,6 +52,7 @@ final class ProxyNetwork implements Closeable {
                 proxy.resetConnections();
             }
         }
+        selectedLinks.forEach(Link::recordReset);
     }
 
     @Override

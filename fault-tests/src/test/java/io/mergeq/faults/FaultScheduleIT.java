@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.api.events.LogEvent;
+import io.mergeq.cli.cluster.LocalNode;
+import io.mergeq.cli.cluster.NodeRole;
 import io.mergeq.verification.cluster.EventSource;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -20,8 +22,9 @@ class FaultScheduleIT {
     private static final String PROTECTED_WORKER = "worker-1";
     private static final int FAULT_COUNT = 16;
 
+    /** Any process that stalls for 1 s can make the leader suspect the protected worker, so this checks the resets that protect it. */
     @Test
-    void protectedWorkerIsNeitherTargetedNorSuspected(@TempDir Path directory)
+    void protectedWorkerIsNeverTargetedAndLeavesEachFaultyCoordinator(@TempDir Path directory)
             throws IOException, InterruptedException {
         StringWriter faults = new StringWriter();
         List<String> suspectedWorkers;
@@ -39,10 +42,24 @@ class FaultScheduleIT {
             suspectedWorkers = readSuspectedWorkers(cluster).stream()
                     .skip(startupSuspicionCount)
                     .toList();
+            for (LocalNode coordinator : cluster.listNodes(NodeRole.COORDINATOR)) {
+                long faultCount = faults.toString()
+                        .lines()
+                        .filter(line -> line.endsWith(coordinator.name()))
+                        .count();
+                assertThat(cluster.getNetwork()
+                                .getLink(PROTECTED_WORKER, coordinator.name())
+                                .getResetCount())
+                        .isGreaterThanOrEqualTo((int) faultCount);
+                assertThat(cluster.getNetwork()
+                                .getLink("worker-2", coordinator.name())
+                                .getResetCount())
+                        .isZero();
+            }
         }
 
-        assertThat(faults.toString()).contains("worker-2").doesNotContain(PROTECTED_WORKER);
-        assertThat(suspectedWorkers).isNotEmpty().doesNotContain(PROTECTED_WORKER);
+        assertThat(faults.toString()).contains("worker-2", "coordinator-").doesNotContain(PROTECTED_WORKER);
+        assertThat(suspectedWorkers).isNotEmpty();
     }
 
     private static List<String> readSuspectedWorkers(FaultCluster cluster) throws IOException {

@@ -82,7 +82,8 @@ public final class EvidenceRecorder implements Attributor {
         if (pushes.size() >= MAX_DIRECT_PUSHES
                 || (!pushes.isEmpty()
                         && attribution.runningChecks.values().stream()
-                                .noneMatch(check -> pushes.get(pushes.size() - 1).isBuiltBy(check, state.rulesVersion)))) {
+                                .noneMatch(
+                                        check -> pushes.get(pushes.size() - 1).isBuiltBy(check, state.rulesVersion)))) {
             DirectPush previous = pushes.remove(pushes.size() - 1);
             pushedTargets.addAll(previous.targets());
             nextSequence = previous.nextSequence();

@@ -187,6 +187,7 @@ class RequiredJobsPlanningTest {
     void pushesToAnotherTargetPostponeNoBreakage() {
         failingRuns = run -> true;
         pushDirectly("server0");
+        runUntil(() -> queue.getAttribution().getMainlineFault() != null);
         for (int index = 0; index < 20 && queue.getMainline().getBreakage() == null; index++) {
             long pushAtMs = nowMs + JOB_DURATION_MS / 2;
             runUntil(() -> nowMs >= pushAtMs);
@@ -199,7 +200,13 @@ class RequiredJobsPlanningTest {
     private void pushDirectly(String target) {
         applyCommand(new MainlineCommand.UpdateMainline(
                 new MainlineUpdate(
-                        queue.getMainline().getCommit(), "push-" + nowMs, false, List.of(target), false, List.of(), List.of()),
+                        queue.getMainline().getCommit(),
+                        "push-" + nowMs,
+                        false,
+                        List.of(target),
+                        false,
+                        List.of(),
+                        List.of()),
                 queue.getNextSequence()));
     }
 
