@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.storage;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.mergeq.config.FileSync;
 import io.mergeq.replication.OpenFileLimit;
 import io.mergeq.replication.RocksDbLibrary;
@@ -26,7 +27,7 @@ import org.rocksdb.WriteBatch;
  * A store on RocksDB. It starts empty, because a database left by a crash matches no known log index. Checkpoints share
  * the immutable table files through hard links, so saving and restoring take time per file and not per row.
  */
-final class RocksDbKeyValueStore implements KeyValueStore {
+class RocksDbKeyValueStore implements KeyValueStore {
     private final Path databaseDirectory;
     private final Path stagingDirectory;
     private final FileChannel directoryLock;
@@ -127,7 +128,8 @@ final class RocksDbKeyValueStore implements KeyValueStore {
         return files;
     }
 
-    private void stageCheckpoint() throws IOException {
+    @VisibleForTesting
+    void stageCheckpoint() throws IOException {
         // RocksDB requires a checkpoint directory that does not exist yet.
         StorageFiles.deleteDirectory(stagingDirectory);
         try (Checkpoint checkpoint = Checkpoint.create(database)) {

@@ -1,5 +1,9 @@
 package io.mergeq.coordinator.control;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.queue.PendingChange;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.config.Labels;
@@ -51,6 +55,30 @@ class StateVerificationTest {
         assertThat(verification.isVerified()).as("after an earlier digest").isEqualTo(expectedVerified);
         verification.recordAgreement(index);
         assertThat(verification.isVerified()).isTrue();
+    }
+
+    /** An open bug without a peer: see journal/bug-k21-diverged-replica-serves.md. Release 0.3 ends this deferral. */
+    @Test
+    void landingEvaluatesAHeadWhoseProbeWasRefutedEarlier() {
+        machine = new QueueStateMachine(new InMemoryChangeHistory(), RulesVersion.V2);
+        applyCommand(new Command.InitializeQueue(100));
+        applyCommand(new Command.OpenSession(SESSION, "worker", 100, 0, Labels.DEFAULT));
+        List.of("first", "second", "cancelled", "head")
+                .forEach(id -> applyCommand(VirtualCluster.createSubmission(id, "x", 1)));
+        PendingChange head = machine.getView().findUndecidedChange(new ChangeId("head"));
+        applyCommand(new Command.FundBuild(head.getId(), BuildKind.PROBE, List.of(), List.of(new ChangeId("cancelled"))));
+        applyCommand(new Command.CancelChange(new ChangeId("cancelled"), "admin", true));
+        for (int count = 0; count < VerdictRules.MAX_MATCHING_FAILURES; count++) {
+            runBuild("head", BuildResult.FAILED);
+        }
+        head.deferredFailure = new DeferredFailure(null, List.of());
+
+        runBuild("first", BuildResult.PASSED);
+
+        assertThat(verification.isVerified()).isFalse();
+        assertThatThrownBy(() -> assertThat(head.isFailureDeferred()).isFalse())
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
     }
 
     private void runBuild(String head, BuildResult result) {
