@@ -129,24 +129,27 @@ public final class ConnectCommand implements Callable<Integer> {
     private static String saveConnection(ClusterDirectory directory, LocalCluster cluster, RepositoryConfig repository)
             throws IOException {
         List<LocalNode> coordinators = cluster.listNodes(NodeRole.COORDINATOR);
+        boolean wasInterrupted = cluster.isReconfiguring();
+        cluster.beginReconfiguration();
         boolean modified = false;
         for (LocalNode node : coordinators) {
             modified |= new ConnectionWriter(node).writeConnection(repository);
         }
         boolean workersModified = repository.codeHost().orElseThrow().type() == CodeHostConfig.Type.GITHUB
-                && new WorkerReadLimits(directory).writeLimits(GitHubHost.computeWorkerReadLimit(coordinators.size()));
-        if (coordinators.stream().noneMatch(LocalNode::isRunning)) {
+                && (new WorkerReadLimits(directory).writeLimits(GitHubHost.computeWorkerReadLimit(coordinators.size())) || wasInterrupted);
+        if (!cluster.isReconfiguring()) {
             return "The connection is saved. Start the coordinators" + (workersModified ? " and the workers" : "")
                     + " with their updated directories.";
         }
         if (workersModified) {
             LocalCluster.stopNodes(cluster.listNodes(NodeRole.WORKER));
         }
-        if (workersModified || !coordinators.stream().allMatch(node -> hasSameLandingMode(node, repository))) {
+        if (wasInterrupted || workersModified || !coordinators.stream().allMatch(node -> hasSameLandingMode(node, repository))) {
             ConnectionWriter.restartCoordinators(cluster);
         } else if (modified) {
             cluster.restartNodes(coordinators);
         }
+        cluster.finishReconfiguration();
         if (repository.isShadow()) {
             return "Connected in shadow mode. Merge as usual, and read 'mergeq shadow-report'.";
         }

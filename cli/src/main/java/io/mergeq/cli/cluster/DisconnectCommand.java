@@ -52,14 +52,15 @@ public final class DisconnectCommand implements Callable<Integer> {
                     .findFirst();
             SetupRecord setup = new SetupRecord(directory);
             List<SetupRecord.Entry> entries = setup.readEntries();
-            if (host.isEmpty() && entries.isEmpty()) {
+            boolean isConnected = host.isPresent() || cluster.isReconfiguring();
+            if (!isConnected && entries.isEmpty()) {
                 return new SetupReport(List.of(), true, "The cluster has no code host.").printReport(output);
             }
             Map<String, JsonClient> clientsByUrl = Maps.toMap(
                     Lists.transform(entries, SetupRecord.Entry::repositoryUrl), this::createAdministratorClient);
 
             // The queue stops writing to the host before it loses its permissions there.
-            String nextStep = host.isPresent() ? removeConnection(cluster) : "";
+            String nextStep = isConnected ? removeConnection(cluster) : "";
             List<SetupRequirement.Result> results = new ArrayList<>();
             List<SetupRecord.Entry> remaining = new ArrayList<>();
             for (SetupRecord.Entry entry : Lists.reverse(entries)) {
@@ -107,13 +108,15 @@ public final class DisconnectCommand implements Callable<Integer> {
     /** Returns what the operator does next. */
     private static String removeConnection(LocalCluster cluster) throws IOException {
         List<LocalNode> coordinators = cluster.listNodes(NodeRole.COORDINATOR);
+        cluster.beginReconfiguration();
         for (LocalNode node : coordinators) {
             new ConnectionWriter(node).removeConnection();
         }
-        if (coordinators.stream().noneMatch(LocalNode::isRunning)) {
+        if (!cluster.isReconfiguring()) {
             return " Start the coordinators with their updated directories.";
         }
         ConnectionWriter.restartCoordinators(cluster);
+        cluster.finishReconfiguration();
         return "";
     }
 

@@ -64,6 +64,7 @@ public final class LocalCluster {
     /** Stops every node. Workers go first, so that they can still close their sessions. */
     void stopAllNodes() throws IOException {
         Files.deleteIfExists(getRestartFile());
+        finishReconfiguration();
         stopNodes(listNodes(NodeRole.WORKER));
         stopNodes(listNodes(NodeRole.COORDINATOR));
     }
@@ -94,6 +95,26 @@ public final class LocalCluster {
             Files.delete(getRestartFile());
         }
         return running.stream().map(LocalNode::name).toList();
+    }
+
+    /** Precedes an edit that running coordinators need a restart for. Their files no longer show that need after an interruption. */
+    void beginReconfiguration() throws IOException {
+        if (listNodes(NodeRole.COORDINATOR).stream().anyMatch(LocalNode::isRunning)) {
+            PrivateFiles.replaceFile(getReconfigurationFile(), "");
+        }
+    }
+
+    /** Returns whether coordinators ran at {@link #beginReconfiguration}, and have not been restarted. */
+    boolean isReconfiguring() {
+        return Files.exists(getReconfigurationFile());
+    }
+
+    void finishReconfiguration() throws IOException {
+        Files.deleteIfExists(getReconfigurationFile());
+    }
+
+    private Path getReconfigurationFile() {
+        return directory.root().resolve("reconfiguring");
     }
 
     public List<LocalNode> listAllNodes() {
