@@ -14,7 +14,6 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Clock;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,7 +56,7 @@ class ReleasedDataTest {
         if (restoresBackup) {
             CoordinatorStorage.archiveStorage(config, ".old");
             try (RestoredQueue queue =
-                    RestoredQueue.loadBackup(directory.resolve("backup.zip"), config, Clock.systemUTC())) {
+                    RestoredQueue.loadBackup(directory.resolve("backup.zip"), config)) {
                 CoordinatorStorage.createStorage(config, queue.getStore());
             }
         }

@@ -43,7 +43,7 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
     Report restoreBackup(Path archive) throws IOException {
         requireStoppedNodes();
         try (RestoredQueue queue =
-                RestoredQueue.loadBackup(archive, loadCoordinators().get(0), clock)) {
+                RestoredQueue.loadBackup(archive, loadCoordinators().get(0))) {
             replaceClusterId(CoordinatorConfig.createRestoredClusterId(
                     queue.getMetadata().clusterId()));
             List<CoordinatorConfig> coordinators = loadCoordinators();

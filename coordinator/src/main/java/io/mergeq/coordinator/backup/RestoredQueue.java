@@ -11,7 +11,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Clock;
 import java.util.List;
 
 /**
@@ -27,7 +26,7 @@ public final class RestoredQueue implements Closeable {
     private final long leaseMs;
     private final long queueTimeMs;
 
-    private RestoredQueue(ScratchDirectory directory, Path archive, long configuredLeaseMs, long nowMs)
+    private RestoredQueue(ScratchDirectory directory, Path archive, long configuredLeaseMs)
             throws IOException {
         this.directory = directory;
         Path snapshotDirectory = Files.createDirectory(directory.path().resolve("snapshot"));
@@ -38,11 +37,10 @@ public final class RestoredQueue implements Closeable {
             SlotLedger ledger = store.getView().getLedger();
             cancelledBuildCount = ledger.getChargedBuilds().size();
             leaseMs = EpochCommands.computeLeaseMs(ledger, configuredLeaseMs);
-            // The local clock may be ahead, and the queue's time never falls, so the entry has the backup's time. The
-            // first leader
-            // starts a further epoch at the cluster's time, and that one skips the ids and cursors.
+            // The local clock may be wrong, so the entry and its epoch follow from the backup alone.
+            // The first leader starts a further epoch at the cluster's time, and that one skips the ids and cursors.
             queueTimeMs = store.getView().getTimeMs();
-            long epoch = Math.max(nowMs, queueTimeMs + 1);
+            long epoch = Math.max(store.getView().getControls().epoch(), queueTimeMs) + 1;
             Control.PauseLanding pause = new Control.PauseLanding(
                     "restored from a backup; cancel again what was cancelled after the backup, then resume", "restore");
             List<Command> commands = EpochCommands.createCommands(epoch, null, pause, ledger, leaseMs);
@@ -55,11 +53,11 @@ public final class RestoredQueue implements Closeable {
     }
 
     /** Verifies and loads {@code archive}, in a temporary subdirectory of a coordinator's data directory. */
-    public static RestoredQueue loadBackup(Path archive, CoordinatorConfig config, Clock clock) throws IOException {
+    public static RestoredQueue loadBackup(Path archive, CoordinatorConfig config) throws IOException {
         ScratchDirectory directory = ScratchDirectory.create(config.dataDirectory(), "restore");
         try {
             return new RestoredQueue(
-                    directory, archive, config.timings().leaseDuration().toMillis(), clock.millis());
+                    directory, archive, config.timings().leaseDuration().toMillis());
         } catch (IOException | RuntimeException e) {
             directory.close();
             throw e;

@@ -25,13 +25,14 @@ public final class InitialSnapshot {
 
     private InitialSnapshot() {}
 
-    /** Creates the Raft {@code directory}, which must not exist, with {@code state} as its snapshot, in {@code epoch}. The first start verifies its content. */
+    /** Creates the Raft {@code directory}, which must not exist, with {@code state} as its snapshot, in {@code epoch}. The first start verifies its content, and raises the epoch to its time. */
     public static void createStorage(Path directory, TransportOptions cluster, CapturedSnapshot state, long epoch)
             throws IOException {
         RaftSettings.setSystemProperties();
         StorageIdentity.claimDirectory(Files.createDirectory(directory), cluster);
         new IncarnationTable(cluster.nodeId(), directory, Duration.ZERO)
                 .mergeEntries(Incarnations.newBuilder().setEpoch(epoch).build());
+        StorageRecovery.requestNewEpoch(directory);
         RaftOptions options = new RaftOptions();
         options.setSyncMeta(true);
         SnapshotStorage storage = new VerifyingSnapshotStorage(

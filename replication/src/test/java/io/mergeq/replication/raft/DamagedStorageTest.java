@@ -190,8 +190,10 @@ class DamagedStorageTest extends ClusterFixture {
                 node.transport().getOptions(),
                 node.state().captureSnapshot(),
                 1);
+        long startMs = System.currentTimeMillis();
         cluster.startAllNodes();
         cluster.assertConsistent();
+        assertThat(cluster.waitForLeader().log().getEpoch()).as("the epoch of the first start").isGreaterThanOrEqualTo(startMs);
     }
 
     @Test
