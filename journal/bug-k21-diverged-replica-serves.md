@@ -14,5 +14,7 @@ My first condition required only the eight builds. A second reader showed that t
 **Tests.** `RestartedReplicaTest`, `StateVerificationTest`.
 
 **What remains.** A single coordinator has nobody to compare with, and a majority can replay that landing alike but unlike release 0.3. The deferred failure of that change is then evaluated at its next event instead.
+No fix exists: [two logs of release 0.3](rules-version.md#the-one-exception-under-version-2) give equal snapshots and different results. A refusal to start would have no remedy, because release 0.3 replays from the same snapshot.
+Expected failure: `StateVerificationTest.landingEvaluatesAHeadWhoseProbeWasRefutedEarlier`. It sets the stale deferral directly. The same steps on the classes of fa504c3 end that deferral.
 
 **Cost.** One entry per start, and a restarted coordinator is ready one commit later. If it differs from its only live peer, it serves nothing until a third decides.

@@ -1,6 +1,6 @@
 # Early stamps, a logged exception and a failed checkpoint
 
-Known from [audit.md](audit.md) and [code-audit.md](code-audit.md). `EarlyStampTest` shows the open part. The other two were not reproduced, and have no test.
+Known from [audit.md](audit.md) and [code-audit.md](code-audit.md). `EarlyStampTest` shows the open part. The other two did not recur on real processes, so `ReadExecutorTest` and `RocksDbKeyValueStoreTest` inject them.
 
 | Observation | State |
 | --- | --- |

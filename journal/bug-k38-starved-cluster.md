@@ -7,4 +7,4 @@ Found by a model. A cluster without enough CPU, or far past saturation, is unava
 **Past saturation** three rules for shedding were [measured](overload.md). None kept the slots full at 1,200 submissions a second, 360 times the scale target, because refusals themselves take the CPU.
 Refusing before the linearizable read would refuse the retry of an accepted id. A rate limit in front of the coordinators avoids it.
 
-No test shows it, because the result depends on the machine.
+`known-bugs/k38-starved-cluster.py` shows the first case: it lets a coordinator run for 10 ms of every 2 s. The second depends on the machine, and has no test.

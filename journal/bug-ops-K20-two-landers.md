@@ -8,8 +8,18 @@ Found by a model, as tester. A surviving cluster landed a change that its restor
 
 **Cost.** Each landing reads the fence's message, and each direct push lists the remote's refs once more. Two clusters can no longer land in one repository. The claim follows the first election, so a predecessor can land until then, or for as long as the successor cannot reach the remote. A predecessor on release 0.4 ignores the owner.
 
-## Before the claim
+## Before the claim (open)
 
-A cluster that reaches neither its predecessor nor the remote cannot stop that predecessor, so no fix exists for those landings. It can avoid a promise that they would break: `CancellationCheck` refuses to cancel an
-inherited change until this epoch owns the fence and has recorded the mainline. `FenceGuardTest.inheritedChangeIsCancelledOnlyAfterTheClaim` covers it. Such cancellations get status 503 while the remote is unreachable.
-My first version took every change in a pause for inherited, which two second readers found.
+A cluster that reaches neither its predecessor nor the remote cannot stop that predecessor, so no fix exists for those landings. `known-bugs/ops-K20-two-landers.py` shows one.
+It can avoid a promise that they would break: `CancellationCheck` refuses a cancellation with status 503 until this epoch owns the fence and has recorded the mainline.
+
+| Which cancellations wait | Outcome |
+| --- | --- |
+| All in a pause, each asking the remote | Two second readers showed that any later pause then needed the remote |
+| Those of changes that were accepted before the control version, which an epoch raises to its time | Not exact. The predecessor also holds changes that are submitted again after a restore, and each control moved the bound. Every new process asked the remote again. Supersession and pull requests had no check |
+| All, until the lander commits `RecordFence` for this epoch (chosen) | The check reads only replicated state, and is in the one method that commits commands |
+
+**Tests.** `EpochTest.changeIsCancelledOnlyAfterItsEpochHasTakenTheFence`, `FenceGuardTest.recordsTheFenceOnlyAfterTheLastPushOfItsPredecessor`.
+
+**Cost.** One command and one snapshot field under rules version 4. In a cluster that was ever restored or recovered, each cancellation takes one read barrier.
+If the fence cannot be pushed after a restore, new changes cannot be cancelled either.

@@ -24,7 +24,11 @@ Suspicions that models raised by reading the code, and what became of each.
 | An intact log that cannot be opened passes for a damaged one | [Fixed](bug-ops-full-inodes-hangs-start.md) for inodes and descriptors. After another error it is quarantined, never deleted |
 | `NullPointerException: curCopier` on a new coordinator | Harmless by reading: SOFAJRaft throws for a repeated installation while it loads the first, and the leader's next one succeeds |
 | The rejection of an oversized stack loses acknowledged changes | Real by reading. [Fixed](bug-client-stacked-batch-kills-cluster.md) |
-| After the loss of a majority, a discarded cursor is accepted if its entry has the millisecond of the last committed one, or if a second loss is accepted before the first leader | Real by reading, and not changed. The survivors report a time, and excluding that millisecond would expire the last valid cursor of every recovery |
+| After the loss of a majority, a discarded cursor is accepted if its entry has the millisecond of the last committed one, or if a second loss is accepted before the first leader | Both real. [Fixed](bug-recover-keeps-discarded-cursor.md) |
+| `add-coordinator` copies `raft` and `history` if `data_directory` is `.` | Real. From such a directory it now copies only the subdirectories that a configured path names. `ClusterCommandTest.addedCoordinatorGetsNoDataFromBesideTheConfiguration` |
+| A restart cannot fence a dead voter beside a failed link | Not real. The relay carries the fence: `SecondFaultTest.nodeFencesADeadVoterThroughARelay`. `RestartSimulationTest` also moves link faults while it checks safety |
+| A fence during a change of the voters is unsafe | Not real by reading. The enforcing peers must meet every majority of the old and of the new voters, so the restart waits otherwise. `PollingRoundTest.fenceNeedsEnforcingPeersInEveryMajorityOfAJointMembership` |
+| A killed operator command cannot be repeated | Real for three. [Fixed](bug-ops-interrupted-commands.md) |
 | A removed id is fenced only after the commit, by the leader | Harmless by reading: a process outside the membership cannot vote, and a repeated command fences it |
 | A downgrade by the `restore` of release 0.4 changes the lineage | Not tried. The lander's message names the remedy |
 | A coordinator starts with a key that does not match its certificate | Not changed. Its peers and clients report the failed handshake |

@@ -193,7 +193,9 @@ class DamagedStorageTest extends ClusterFixture {
         long startMs = System.currentTimeMillis();
         cluster.startAllNodes();
         cluster.assertConsistent();
-        assertThat(cluster.waitForLeader().log().getEpoch()).as("the epoch of the first start").isGreaterThanOrEqualTo(startMs);
+        assertThat(cluster.waitForLeader().log().getEpoch())
+                .as("the epoch of the first start")
+                .isGreaterThanOrEqualTo(startMs);
     }
 
     @Test

@@ -22,6 +22,20 @@ class PollingRoundTest {
     }
 
     @Test
+    void fenceNeedsEnforcingPeersInEveryMajorityOfAJointMembership() {
+        Set<String> fourIds = Set.of("self", "a", "b", "d");
+        Set<String> fiveIds = Set.of("self", "a", "b", "c", "d");
+        Function<Membership, Set<String>> findFenceableIds =
+                membership -> createRound(membership, "none", "a", "b").findFenceableIds(Set.of("a", "b"));
+
+        assertThat(findFenceableIds.apply(new Membership(fourIds, Set.of("c")))).containsExactly("d");
+        assertThat(findFenceableIds.apply(new Membership(fourIds, fiveIds, Set.of("c"))))
+                .isEmpty();
+        assertThat(findFenceableIds.apply(new Membership(fiveIds, fourIds, Set.of())))
+                .isEmpty();
+    }
+
+    @Test
     void voterNeedsEveryVoterEvenIfAMajorityIsReady() {
         assertThat(listMissingIds(Membership.ofVoters(PEER_IDS).withVoter("self"), "a", "a", "b", "c"))
                 .containsExactly("d");
