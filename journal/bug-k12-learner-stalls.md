@@ -12,6 +12,7 @@ If the probe came from a heartbeat's response, the exception also skips the next
 **Fix.** The library creates its replicators itself, so they cannot be subclassed. `ReplicatorState` recognizes both states under the replicator's lock, and the leader replaces such a replicator within 250 ms, or 30 s after a lost timer.
 The timeout for a log that does not advance remains, and is 5 minutes during an installation, so that it cannot cancel the verification of a large download.
 
-**Test.** `SnapshotTransferTest.replicatorIsReplacedIfAProbeIsRejectedDuringItsInstallation` forces the order on the real library.
+**Test.** `SnapshotTransferTest.replicatorIsReplacedIfAProbeIsRejectedDuringItsInstallation` forces the order on the real library. It once passed without the fix, probably because a heartbeat failed,
+so `replicatorInTheStateSnapshotWithoutAReaderIsReplaced` holds the state until the replacement.
 
 **Cost.** Three more private fields are read by reflection.

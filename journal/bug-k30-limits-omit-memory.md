@@ -6,7 +6,7 @@ Found by a model. See [code-audit.md](code-audit.md) and [overload.md](overload.
 | --- | --- | --- | --- |
 | The limits on pending changes were approximate | Each coordinator counted only its own submissions | `SubmissionAdmission` on the leader counts those that are not applied yet, and refuses the new changes of a call together | `SubmissionAdmissionTest` |
 | The memory limit omitted builds and branch sizes | A branch was admitted before its analysis | The leader sees the analyzed branch, and adds up the builds every 5 s | The same |
-| A request of 30 MiB caused an election | SOFAJRaft read and verified the whole entry for each heartbeat and vote that needed its term. An append also had the timeout of a heartbeat, whatever its size | `LargeEntryCache`. The timeout grows by 1 ms per kB beyond 1 MiB, which alone still left 13 terms. With both, six requests on a starved machine caused two elections, so a batch is also committed in parts of 5 MiB. One more run had none | `LargeEntryCacheTest`, `RaftLogTest.largeEntryCommitsOnASlowLinkWithoutAnElection` |
+| A request of 30 MiB caused an election | SOFAJRaft read and verified the whole entry for each heartbeat and vote that needed its term. An append also had the timeout of a heartbeat, whatever its size | `LargeEntryCache`. The timeout grows by 1 ms per kB beyond 1 MiB, which alone still left 13 terms. With both, six requests on a starved machine caused two elections, so a batch is also committed in parts of 5 MiB. One more run had none | `LargeEntryCacheTest`, `OrderedCallStreamTest`, `RaftLogTest.largeEntryCommitsOnASlowLinkWithoutAnElection` |
 
 **Cost.** The rejection `QUEUE_FULL`, from rules version 4 on. Near a limit, a request that would fit can be refused together with a concurrent one.
 

@@ -1,5 +1,6 @@
 package io.mergeq.replication.raft;
 
+import com.alipay.sofa.jraft.core.Replicator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -92,6 +93,31 @@ class SnapshotTransferTest extends ClusterFixture {
         // The timeout for a stalled log would take 15 s.
         await().atMost(Duration.ofSeconds(10)).until(() -> ReplicatorState.readState(lock) == ReplicatorState.ABSENT);
         TestCluster.waitUntil(() -> learner.log().getStatus().ready());
+        cluster.assertConsistent();
+    }
+
+    /** A failed heartbeat can repair the state that the previous test forces. Here each poll sets it again, and no log lags. */
+    @Test
+    void replicatorInTheStateSnapshotWithoutAReaderIsReplaced() throws Exception {
+        startCluster(3);
+        RaftNode leader = getLeaderNode();
+        ThreadId lock = leader.getReplicators()
+                .getReplicator(RaftSettings.createPeerId(
+                        cluster.listOtherIds(leader.getMemberId()).get(0)));
+
+        TestCluster.waitUntil(() -> {
+            Object replicator = lock == null ? null : lock.lock();
+            if (replicator == null) {
+                return true;
+            }
+            try {
+                FieldUtils.writeField(replicator, "state", Replicator.State.Snapshot, true);
+                return false;
+            } finally {
+                lock.unlock();
+            }
+        });
+
         cluster.assertConsistent();
     }
 
