@@ -73,7 +73,7 @@ record ClusterRecovery(
                         || round.getMaxPeerPosition().index() > 0);
         if (lossTimeMs.isEmpty()
                 && (!knowsVoters || membership.hasAnyMajority(Sets.union(lostIds, incarnations.getRemovedIds())))) {
-            lossTimeMs = Optional.of(computeLossTimeMs(round));
+            lossTimeMs = Optional.of(computeLossTimeMs(round.findMostRecentPeerId().isPresent()));
         }
         if (confirmed) {
             if (!hasLeader) {
@@ -107,13 +107,21 @@ record ClusterRecovery(
         }
     }
 
+    /** A node that accepts the loss of its disk cannot tell what was committed. It polls every voter before an election. */
+    void supplyMissingLossTimes() {
+        Set<Long> epochs = incarnations.getEpochsWithoutLossTime();
+        if (!epochs.isEmpty() && node.getPeerState().logPosition().index() > 0) {
+            incarnations.recordLossTime(epochs, computeLossTimeMs(false));
+        }
+    }
+
     /** Returns a time up to which every entry of the most recent log was committed, or 0. */
-    private long computeLossTimeMs(PollingRound round) {
+    private long computeLossTimeMs(boolean hasMoreRecentPeer) {
         // The snapshots of an idle queue replace its whole log.
         long timeMs = reader.findLastCommittedEntry()
                 .map(stateMachine::decodeEntryTimeMs)
                 .orElseGet(stateMachine::getAppliedTimeMs);
-        boolean mayShareTime = round.findMostRecentPeerId().isPresent()
+        boolean mayShareTime = hasMoreRecentPeer
                 || reader.findFirstUncommittedEntry()
                         .filter(entry -> stateMachine.decodeEntryTimeMs(entry) == timeMs)
                         .isPresent();

@@ -23,6 +23,9 @@ final class IncarnationTable {
     /** The incarnation of a removed member, which no process can exceed. */
     private static final long REMOVED = Long.MAX_VALUE;
 
+    /** The time of a loss until a member with a log supplies it. Merging keeps the earlier time. */
+    private static final long MISSING_TIME_MS = Long.MAX_VALUE;
+
     /** An incarnation is a start count followed by random bits, which order two processes that claim the same count. */
     private static final int RANDOM_BIT_COUNT = 32;
 
@@ -118,6 +121,20 @@ final class IncarnationTable {
 
     void raiseEpoch() {
         raiseEpoch(Set.of(), Optional.empty());
+    }
+
+    /** Records that an operator has accepted the loss of a majority's disks, one of which was this node's. */
+    void recordAcceptedLoss() {
+        raiseEpoch(Set.of(), Optional.of(MISSING_TIME_MS));
+    }
+
+    /** Returns the epochs of {@link #recordAcceptedLoss} that still need {@link #recordLossTime}. */
+    Set<Long> getEpochsWithoutLossTime() {
+        return Maps.filterValues(getEntries().getLossTimesMsByEpochMap(), timeMs -> timeMs == MISSING_TIME_MS).keySet();
+    }
+
+    void recordLossTime(Set<Long> epochs, long timeMs) {
+        mergeEntries(Incarnations.newBuilder().putAllLossTimesMsByEpoch(Maps.asMap(epochs, epoch -> timeMs)).build());
     }
 
     /**

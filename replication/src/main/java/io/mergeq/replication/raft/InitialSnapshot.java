@@ -1,5 +1,8 @@
 package io.mergeq.replication.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.nio.file.StandardCopyOption;
+import com.google.common.primitives.Longs;
 import com.alipay.sofa.jraft.entity.LocalStorageOutter.StablePBMeta;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
@@ -19,9 +22,13 @@ import java.time.Duration;
 /**
  * Gives a new cluster its first state. Exactly one member gets the snapshot. The restart gate then lets only that member
  * win the first election, and the others copy the state from it.
+ *
+ * <p>The first start writes every file that changes later, so that another copy of the initial directory overwrites none.
  */
 public final class InitialSnapshot {
     private static final LogPosition POSITION = new LogPosition(1, 1);
+
+    private static final String MARKER_FILE = "restored";
 
     private InitialSnapshot() {}
 
@@ -30,9 +37,6 @@ public final class InitialSnapshot {
             throws IOException {
         RaftSettings.setSystemProperties();
         StorageIdentity.claimDirectory(Files.createDirectory(directory), cluster);
-        new IncarnationTable(cluster.nodeId(), directory, Duration.ZERO)
-                .mergeEntries(Incarnations.newBuilder().setEpoch(epoch).build());
-        StorageRecovery.requestNewEpoch(directory);
         RaftOptions options = new RaftOptions();
         options.setSyncMeta(true);
         SnapshotStorage storage = new VerifyingSnapshotStorage(
@@ -54,7 +58,35 @@ public final class InitialSnapshot {
         snapshot.writeManifest((stateDirectory, files) -> {}).forEach(writer::addFile);
         writer.saveMeta(metadata);
         writer.close();
-        Files.createDirectory(directory.resolve(RaftFiles.VOTE_DIRECTORY));
+        RaftFiles.replaceFile(directory.resolve(MARKER_FILE), (epoch + " " + cluster.clusterId()).getBytes(UTF_8));
+    }
+
+    /** Writes the epoch and the vote of a directory from {@link #createStorage}, unless an earlier start has done so. */
+    static void completeStorage(Path directory, IncarnationTable incarnations) throws IOException {
+        Path marker = directory.resolve(MARKER_FILE);
+        Path appliedMarker = directory.resolve(MARKER_FILE + ".applied");
+        if (Files.notExists(marker)) {
+            return;
+        }
+        if (Files.notExists(appliedMarker) || Files.mismatch(marker, appliedMarker) >= 0) {
+            if (Files.exists(directory.resolve(RaftFiles.LOG_DIRECTORY))) {
+                throw new IOException("a restored state was copied over the earlier state in " + directory
+                        + "; move the data directory aside, and copy the restored one again");
+            }
+            Long epoch = Longs.tryParse(new String(Files.readAllBytes(marker), UTF_8).replaceFirst("(?s) .*", ""));
+            if (epoch == null) {
+                throw new IOException(marker + " is damaged; restore the backup again");
+            }
+            incarnations.mergeEntries(Incarnations.newBuilder().setEpoch(epoch).build());
+            incarnations.raiseEpoch();
+            writeVote(directory);
+        }
+        Files.move(marker, appliedMarker, StandardCopyOption.ATOMIC_MOVE);
+        Utils.fsync(directory.toFile());
+    }
+
+    private static void writeVote(Path directory) throws IOException {
+        Files.createDirectories(directory.resolve(RaftFiles.VOTE_DIRECTORY));
         StablePBMeta vote = StablePBMeta.newBuilder()
                 .setTerm(POSITION.term())
                 .setVotedfor(PeerId.emptyPeer().toString())

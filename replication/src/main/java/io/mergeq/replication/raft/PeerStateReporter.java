@@ -11,11 +11,13 @@ record PeerStateReporter(
         IncarnationTable incarnations,
         AddressTable addresses,
         StorageRecovery recovery,
+        ClusterRecovery clusterRecovery,
         BooleanSupplier enforcesFences) {
     PeerStateResponse reportState(PeerStateRequest request) {
         // Fencing comes first, so that the state includes everything that the sender's earlier processes did here.
         incarnations.mergeEntries(request.getIncarnations());
         request.getLostIdsList().forEach(incarnations::recordLoss);
+        clusterRecovery.supplyMissingLossTimes();
         addresses.mergeEntries(request.getAddresses());
         // This precedes the state, which then includes everything that the node had to catch up with.
         boolean isEnforcing = enforcesFences.getAsBoolean();

@@ -59,7 +59,8 @@ public final class RaftLogFactory {
                 logEnd,
                 stateMachine::verifySnapshot,
                 term -> transport.getPeerIds().isEmpty() || gateFilter.allowsCandidacy(term));
-        recovery.prepareStorage(groupId, nodeOptions, incarnations::raiseEpoch);
+        InitialSnapshot.completeStorage(options.directory(), incarnations);
+        recovery.prepareStorage(groupId, nodeOptions, incarnations::recordAcceptedLoss);
         if (options.requiresState()
                 && recovery.hasStartedEmpty()
                 && cluster.members().size() == 1) {
@@ -104,6 +105,7 @@ public final class RaftLogFactory {
                             incarnations,
                             addresses,
                             recovery,
+                            clusterRecovery,
                             () -> gate.hasPassed() && stateMachine.allowsFences()),
                     reader,
                     members,

@@ -32,7 +32,6 @@ final class StorageRecovery {
     private static final int MIN_FREE_FILE_COUNT = 32;
 
     private static final LogPosition UNKNOWN_POSITION = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
-    private static final String INCOMPLETE_FILE = "incomplete";
     private static final int MARKER_BYTES = 2 * Long.BYTES;
 
     private final Path directory;
@@ -89,11 +88,6 @@ final class StorageRecovery {
             onLossAccepted.run();
             Files.delete(getIncompleteFile());
         }
-    }
-
-    /** Makes the first start on {@code directory} raise the epoch by that coordinator's clock, as after an accepted loss. */
-    static void requestNewEpoch(Path directory) throws IOException {
-        RaftFiles.replaceFile(directory.resolve(INCOMPLETE_FILE), new byte[0]);
     }
 
     /** Returns whether the node had neither a log entry nor a snapshot when it started. */
@@ -213,7 +207,7 @@ final class StorageRecovery {
 
     /** Exists as long as the marker file does, unless an operator deletes that one. */
     private Path getIncompleteFile() {
-        return directory.resolve(INCOMPLETE_FILE);
+        return directory.resolve("incomplete");
     }
 
     private Path getFailureFile() {

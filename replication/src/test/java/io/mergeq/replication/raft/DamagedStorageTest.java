@@ -1,5 +1,6 @@
 package io.mergeq.replication.raft;
 
+import java.io.File;
 import static io.mergeq.replication.raft.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -151,6 +152,9 @@ class DamagedStorageTest extends ClusterFixture {
         cluster.startAllNodes();
         cluster.assertConsistent();
         assertThat(cluster.waitForLeader().log().getEpoch()).isPositive();
+        assertThat(cluster.waitForLeader().log().findLossTimeMs(0))
+                .as("the time that the intact node has supplied")
+                .hasValueSatisfying(timeMs -> assertThat(timeMs).isLessThan(Long.MAX_VALUE));
     }
 
     @ParameterizedTest
@@ -196,6 +200,31 @@ class DamagedStorageTest extends ClusterFixture {
         assertThat(cluster.waitForLeader().log().getEpoch())
                 .as("the epoch of the first start")
                 .isGreaterThanOrEqualTo(startMs);
+    }
+
+    @Test
+    void initialDirectoryCanBeCopiedAgainButNotOverAnotherState() throws IOException {
+        TestNode node = startCluster(1, 10);
+        cluster.commitValues(10);
+        assertThat(node.readValues()).isNotEmpty();
+        cluster.stopAllNodes();
+        File initial = directory.resolve("initial").toFile();
+        File live = cluster.getDirectory(node.id()).toFile();
+        InitialSnapshot.createStorage(initial.toPath(), node.transport().getOptions(), node.state().captureSnapshot(), 1);
+        FileUtils.copyDirectory(initial, live);
+        assertThatThrownBy(() -> cluster.startNode(node.id())).hasMessageContaining("copied over the earlier state");
+        cluster.eraseDisk(node.id());
+        FileUtils.copyDirectory(initial, live);
+        cluster.startAllNodes();
+        cluster.commitUntilSnapshot();
+        long epoch = cluster.waitForLeader().log().getEpoch();
+        cluster.stopAllNodes();
+
+        FileUtils.copyDirectory(initial, live);
+
+        cluster.startAllNodes();
+        cluster.assertConsistent();
+        assertThat(cluster.waitForLeader().log().getEpoch()).isEqualTo(epoch);
     }
 
     @Test
