@@ -55,8 +55,7 @@ class ReleasedDataTest {
         CoordinatorConfig config = createConfig(cluster, mode.endsWith("git"));
         if (restoresBackup) {
             CoordinatorStorage.archiveStorage(config, ".old");
-            try (RestoredQueue queue =
-                    RestoredQueue.loadBackup(directory.resolve("backup.zip"), config)) {
+            try (RestoredQueue queue = RestoredQueue.loadBackup(directory.resolve("backup.zip"), config)) {
                 CoordinatorStorage.createStorage(config, queue.getStore());
             }
         }

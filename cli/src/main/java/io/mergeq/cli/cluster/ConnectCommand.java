@@ -136,7 +136,8 @@ public final class ConnectCommand implements Callable<Integer> {
             modified |= new ConnectionWriter(node).writeConnection(repository);
         }
         boolean workersModified = repository.codeHost().orElseThrow().type() == CodeHostConfig.Type.GITHUB
-                && (new WorkerReadLimits(directory).writeLimits(GitHubHost.computeWorkerReadLimit(coordinators.size())) || wasInterrupted);
+                && (new WorkerReadLimits(directory).writeLimits(GitHubHost.computeWorkerReadLimit(coordinators.size()))
+                        || wasInterrupted);
         if (!cluster.isReconfiguring()) {
             return "The connection is saved. Start the coordinators" + (workersModified ? " and the workers" : "")
                     + " with their updated directories.";
@@ -144,7 +145,9 @@ public final class ConnectCommand implements Callable<Integer> {
         if (workersModified) {
             LocalCluster.stopNodes(cluster.listNodes(NodeRole.WORKER));
         }
-        if (wasInterrupted || workersModified || !coordinators.stream().allMatch(node -> hasSameLandingMode(node, repository))) {
+        if (wasInterrupted
+                || workersModified
+                || !coordinators.stream().allMatch(node -> hasSameLandingMode(node, repository))) {
             ConnectionWriter.restartCoordinators(cluster);
         } else if (modified) {
             cluster.restartNodes(coordinators);

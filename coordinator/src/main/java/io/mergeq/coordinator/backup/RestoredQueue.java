@@ -26,8 +26,7 @@ public final class RestoredQueue implements Closeable {
     private final long leaseMs;
     private final long queueTimeMs;
 
-    private RestoredQueue(ScratchDirectory directory, Path archive, long configuredLeaseMs)
-            throws IOException {
+    private RestoredQueue(ScratchDirectory directory, Path archive, long configuredLeaseMs) throws IOException {
         this.directory = directory;
         Path snapshotDirectory = Files.createDirectory(directory.path().resolve("snapshot"));
         metadata = BackupArchive.extractArchive(archive, snapshotDirectory);

@@ -1,13 +1,11 @@
 package io.mergeq.coordinator.control;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.queue.PendingChange;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.config.Labels;
 import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.Transition;
 import io.mergeq.core.attribution.DeferredFailure;
 import io.mergeq.core.command.Command;
@@ -18,8 +16,10 @@ import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.VerdictRules;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -66,7 +66,8 @@ class StateVerificationTest {
         List.of("first", "second", "cancelled", "head")
                 .forEach(id -> applyCommand(VirtualCluster.createSubmission(id, "x", 1)));
         PendingChange head = machine.getView().findUndecidedChange(new ChangeId("head"));
-        applyCommand(new Command.FundBuild(head.getId(), BuildKind.PROBE, List.of(), List.of(new ChangeId("cancelled"))));
+        applyCommand(
+                new Command.FundBuild(head.getId(), BuildKind.PROBE, List.of(), List.of(new ChangeId("cancelled"))));
         applyCommand(new Command.CancelChange(new ChangeId("cancelled"), "admin", true));
         for (int count = 0; count < VerdictRules.MAX_MATCHING_FAILURES; count++) {
             runBuild("head", BuildResult.FAILED);

@@ -19,6 +19,9 @@ class ReadExecutorTest {
         reads.close();
         longPoll.complete("event");
 
-        assertThatThrownBy(response::join).cause().isInstanceOf(ApiException.class).hasMessageContaining("is stopping");
+        assertThatThrownBy(response::join)
+                .cause()
+                .isInstanceOf(ApiException.class)
+                .hasMessageContaining("is stopping");
     }
 }

@@ -73,7 +73,8 @@ record ClusterRecovery(
                         || round.getMaxPeerPosition().index() > 0);
         if (lossTimeMs.isEmpty()
                 && (!knowsVoters || membership.hasAnyMajority(Sets.union(lostIds, incarnations.getRemovedIds())))) {
-            lossTimeMs = Optional.of(computeLossTimeMs(round.findMostRecentPeerId().isPresent()));
+            lossTimeMs =
+                    Optional.of(computeLossTimeMs(round.findMostRecentPeerId().isPresent()));
         }
         if (confirmed) {
             if (!hasLeader) {

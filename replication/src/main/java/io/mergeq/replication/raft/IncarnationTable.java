@@ -130,11 +130,14 @@ final class IncarnationTable {
 
     /** Returns the epochs of {@link #recordAcceptedLoss} that still need {@link #recordLossTime}. */
     Set<Long> getEpochsWithoutLossTime() {
-        return Maps.filterValues(getEntries().getLossTimesMsByEpochMap(), timeMs -> timeMs == MISSING_TIME_MS).keySet();
+        return Maps.filterValues(getEntries().getLossTimesMsByEpochMap(), timeMs -> timeMs == MISSING_TIME_MS)
+                .keySet();
     }
 
     void recordLossTime(Set<Long> epochs, long timeMs) {
-        mergeEntries(Incarnations.newBuilder().putAllLossTimesMsByEpoch(Maps.asMap(epochs, epoch -> timeMs)).build());
+        mergeEntries(Incarnations.newBuilder()
+                .putAllLossTimesMsByEpoch(Maps.asMap(epochs, epoch -> timeMs))
+                .build());
     }
 
     /**

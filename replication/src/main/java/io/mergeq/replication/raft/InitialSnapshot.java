@@ -1,8 +1,7 @@
 package io.mergeq.replication.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.file.StandardCopyOption;
-import com.google.common.primitives.Longs;
+
 import com.alipay.sofa.jraft.entity.LocalStorageOutter.StablePBMeta;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
@@ -11,13 +10,14 @@ import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.storage.io.ProtoBufFile;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.util.Utils;
+import com.google.common.primitives.Longs;
 import io.mergeq.protocol.raft.Incarnations;
 import io.mergeq.replication.CapturedSnapshot;
 import io.mergeq.replication.TransportOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.nio.file.StandardCopyOption;
 
 /**
  * Gives a new cluster its first state. Exactly one member gets the snapshot. The restart gate then lets only that member

@@ -1,6 +1,5 @@
 package io.mergeq.replication.raft;
 
-import java.io.File;
 import static io.mergeq.replication.raft.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import com.alipay.sofa.jraft.option.NodeOptions;
 import io.mergeq.replication.Membership;
 import io.mergeq.replication.RaftLogOptions;
 import io.mergeq.replication.TransportOptions;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -210,7 +210,8 @@ class DamagedStorageTest extends ClusterFixture {
         cluster.stopAllNodes();
         File initial = directory.resolve("initial").toFile();
         File live = cluster.getDirectory(node.id()).toFile();
-        InitialSnapshot.createStorage(initial.toPath(), node.transport().getOptions(), node.state().captureSnapshot(), 1);
+        InitialSnapshot.createStorage(
+                initial.toPath(), node.transport().getOptions(), node.state().captureSnapshot(), 1);
         FileUtils.copyDirectory(initial, live);
         assertThatThrownBy(() -> cluster.startNode(node.id())).hasMessageContaining("copied over the earlier state");
         cluster.eraseDisk(node.id());

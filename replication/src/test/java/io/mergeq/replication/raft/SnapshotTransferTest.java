@@ -1,9 +1,9 @@
 package io.mergeq.replication.raft;
 
-import com.alipay.sofa.jraft.core.Replicator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.alipay.sofa.jraft.core.Replicator;
 import com.alipay.sofa.jraft.util.ThreadId;
 import java.io.IOException;
 import java.nio.file.Files;
