@@ -9,4 +9,7 @@ it conflicted with both.
 
 **Test.** `RevertedContentTest.holdsStackChildThatEditsRemovedFileAndFileOfItsParent`.
 
-**Still open, by reading.** A child that is submitted while its parent is held as `rewrite_conflict` fails at once as `merge_conflict`. No test shows it.
+A child that was submitted while its parent was held as `rewrite_conflict` also failed at once, in the trial merge of its submission. Its targets
+now come from its diff against its own base, and it is held with the parent. The lander checks them, as for every change.
+
+**Test.** `RevertedContentTest.holdsChildThatIsSubmittedWhileItsParentConflictsWithForcePush`.

@@ -1,12 +1,24 @@
-# A branch inside a pending change fails at once
+# A branch inside a pending change failed at once
 
-[real-remotes.md](real-remotes.md) admitted it. A branch whose commits are all in a pending change fails as `empty_diff`, even if
-that change never lands. Its message names the change and the remedy, and a second submission lands it.
+[real-remotes.md](real-remotes.md) admitted it. A branch whose commits were all in a pending change failed as `empty_diff`, even if
+that change never landed.
 
-**Open.** The manual promises this verdict (`empty_diff` at once), so a fix would break a promise. Nothing wrong lands, and the message is
-true. If the branch stayed pending, two changes would own the same commits. Its builds would apply them twice,
-which [can duplicate content](landed-content.md), and a third branch could be stacked on either change. A fix needs a change that
-waits outside the queue, and is analyzed once the other is final. Submitting it again automatically is no
-fix either: whoever cancels the containing change may want none of its commits to land.
+**Cause.** The verdict assumed the outcome of another change. Any other conflict or repeated diff waits for that outcome.
 
-**Test.** `BranchStackTest.containedBranchOutlivesChangeThatDoesNotLand` is expected to fail.
+**Fix.** `BranchStack` analyzes the branch as if its *containers* did not exist, and `ContainedChanges` holds it as `contained`. It
+fails as `empty_diff` in the transition that lands a container, and is released once all have failed or were cancelled. Meanwhile later
+branches are stacked on the container, so no build applies a commit twice. A change that supersedes the container is stacked on the released branch.
+
+A second branch at the very commit of a pending change still fails at once. It is a duplicate, which would fail for the same cause
+and undo a cancellation.
+
+| Option | Result |
+| --- | --- |
+| Queue it behind the container | Its builds apply the commits twice, which [can duplicate content](landed-content.md). If it is urgent, it lands first and the container fails |
+| Mark it landed with the container | The mainline has no commit with its id, and scripts rely on `empty_diff` |
+| Stack it on the container | It fails as `parent_not_landed`, and still does not land |
+
+**Cost.** A new hold reason, and a field of `SubmitBranch`, under rules version 4. Before that version the branch fails as it did.
+`mergeq submit` now succeeds for such a branch, which may land after its container is cancelled.
+
+**Test.** `ContainedBranchTest`.

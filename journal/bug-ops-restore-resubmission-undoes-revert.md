@@ -7,9 +7,16 @@ Any final change with its id counted as a record: the failure of the repeated pa
 
 **Fix.** Only a landing with a build counts, which the queue itself has pushed.
 
-**Limit.** If the parent landed before the backup, the repeated child cannot be told from an author's request to land both. The manual
-now says not to repeat changes that failed.
-
 **Test.** `RestoredQueueTest.repeatedSubmissionsOfStackDoNotUndoRevertOfParent`.
 
-**Still open.** If the parent landed before the backup and was reverted after it, repeating a child that had failed lands the parent again. The manual says not to repeat failed changes. No test shows it.
+## A parent that landed before the backup
+
+If only the revert followed the backup, the repeated child looked like an author's request to land both.
+
+**Fix.** Until a restored queue has taken the fence and caught up with the mainline, it lists the new commits [on the remote](bug-git-removed-direct-push-lands-again.md),
+below `refs/mergeq/unseen/`. A branch does not undo a revert among them: it is refused, or fails as `empty_diff`. Commit times would not do, because they are not the times of pushes.
+Refusing every landing of an earlier epoch would also refuse branches whose revert the queue has seen.
+
+**Cost.** One push per restore or recovery. Content whose revert is listed needs a cherry-pick to land again.
+
+**Test.** `RestoredQueueTest.repeatedChildUndoesOnlyRevertThatQueueHasSeen`.

@@ -29,7 +29,7 @@ The code is in `io.mergeq.git.history`. A model in Python tested the rules first
 5. **The own commits are computed again before the push** (`OwnDiffCheck`). If that gives another tree, the change fails; after a
    force-push it is held. A union file may gain only lines of the own diff.
 6. **Ambiguous evidence is refused**: a reverted commit whose edits [another commit repeats](bug-git-child-relands-replaced-parent.md),
-   and a commit of a landed change that [a force-push removed](bug-git-child-of-removed-parent.md).
+   and a [landed](bug-git-child-of-removed-parent.md) or [pushed](bug-git-removed-direct-push-lands-again.md) commit that a force-push removed.
 
 ## Choices
 
@@ -105,6 +105,4 @@ correctly and refused no branch, and a rolling upgrade with stacks pending lande
 - As in git, one edit in two different commits can apply twice. That includes a child of a parent that was amended before it landed.
 - A new commit that applies a reverted change again in other files, with another author time, looks unrelated. A child of the old
   commits lands those too.
-- A commit that was pushed directly and removed by a force-push is an ordinary commit of a later branch. The usual case is an
-  accidental push, whose author then submits it.
-- If a restore has lost a change's record and a force-push has removed its squashed commit, nothing shows that it ever landed.
+- A commit that a force-push removes [before any coordinator has seen it](bug-git-removed-direct-push-lands-again.md) is an ordinary commit of a later branch.

@@ -55,7 +55,8 @@ class BranchSubmissionManagerTest {
     private boolean submitBranch(String id, long expectedSequence, Integer... keys) {
         var spec = new ChangeSpec(new ChangeId(id), "ada", "", List.of("x"), 1, null);
         var submission = new Submission(spec, new Payload("test", "", List.of()), "ada", id);
-        var branch = new BranchSubmission(submission, expectedSequence, "first", 1, null, false, null, List.of(keys));
+        var branch = new BranchSubmission(
+                submission, expectedSequence, "first", 1, null, false, null, List.of(keys), List.of());
         return machine.applyCommand(0, new Command.SubmitBranch(branch)).rejection() == null;
     }
 }

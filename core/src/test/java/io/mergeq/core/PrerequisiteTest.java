@@ -179,6 +179,7 @@ class PrerequisiteTest {
                 new ChangeId("prerequisite"),
                 true,
                 null,
+                List.of(),
                 List.of())));
 
         queue.runFailingBuilds("last", 2, "v");

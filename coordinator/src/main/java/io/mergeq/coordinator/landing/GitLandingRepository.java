@@ -7,6 +7,7 @@ import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.history.MoveRecords;
 import io.mergeq.git.landing.AtomicPushCheck;
 import io.mergeq.git.landing.HookCheck;
 import io.mergeq.git.landing.IntentOutcome;
@@ -15,6 +16,7 @@ import io.mergeq.git.landing.JobFile;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.landing.RemoteIdentity;
+import io.mergeq.git.landing.RemovedLandingCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,7 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
     private final IntentPusher pusher;
     private final JobFile jobFile;
     private final AtomicPushCheck atomicPushes;
+    private final RemovedLandingCheck removedLandings;
 
     GitLandingRepository(Mirror mirror, MainlineInspector inspector, LandingOptions options) {
         this.mirror = mirror;
@@ -41,6 +44,7 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
         this.jobFile = new JobFile(mirror.getGit(), inspector.getJobTargets());
         this.pusher = new IntentPusher(mirror, options);
         this.atomicPushes = new AtomicPushCheck(mirror);
+        this.removedLandings = new RemovedLandingCheck(mirror);
     }
 
     @Override
@@ -56,7 +60,8 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
 
     @Override
     public ApplyResult createCommits(String tip, List<Submission> changes, long commitTimeS) throws GitException {
-        return inspector.createCommits(tip, changes, commitTimeS, options.commits());
+        return removedLandings.truncateCommits(
+                tip, changes, inspector.createCommits(tip, changes, commitTimeS, options.commits()));
     }
 
     @Override
@@ -137,6 +142,15 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
     @Override
     public UpdateFactory inspectUpdate(String oldCommit, String tip, List<Submission> submissions) throws GitException {
         return inspector.inspectUpdate(oldCommit, tip, submissions, options.commits())::createUpdate;
+    }
+
+    @Override
+    public void recordMove(String oldCommit, String tip, boolean isUnseen) throws GitException {
+        MoveRecords records = new MoveRecords(mirror);
+        records.recordRemovedCommits(oldCommit, tip);
+        if (isUnseen) {
+            records.recordUnseenCommits(oldCommit, tip);
+        }
     }
 
     @Override

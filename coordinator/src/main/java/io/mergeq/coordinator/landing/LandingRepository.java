@@ -68,6 +68,13 @@ public interface LandingRepository {
     /** Compares {@code oldCommit} with the fetched {@code tip}, and finds the {@code submissions} that it holds. */
     UpdateFactory inspectUpdate(String oldCommit, String tip, List<Submission> submissions) throws GitException;
 
+    /**
+     * Stores on the remote what the move from {@code oldCommit} to the fetched {@code tip} hides from later submissions.
+     *
+     * @param isUnseen whether the move may precede the latest restore or recovery
+     */
+    default void recordMove(String oldCommit, String tip, boolean isUnseen) throws GitException {}
+
     /** Throws if {@code tip} belongs to another repository than {@code oldCommit}. */
     void requireSameRepository(String oldCommit, String tip) throws GitException;
 }

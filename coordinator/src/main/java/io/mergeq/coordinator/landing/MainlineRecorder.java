@@ -17,6 +17,7 @@ import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,11 @@ public final class MainlineRecorder {
     /** Returns whether the queue is at {@code tip}, and its rewrite conflicts have been checked against it. */
     boolean isRecorded(LandingState state, String tip) {
         return tip.equals(state.commit()) && (state.rewriteConflicts().isEmpty() || tip.equals(inspectedCommit));
+    }
+
+    /** Returns the changes that are held because they conflict with a force-push. Any thread may call it. */
+    public Set<ChangeId> listRewriteConflicts() {
+        return queue.readState(LandingState::readState).rewriteConflicts();
     }
 
     /** Records a direct push without waiting for the lander, unless an intent is open. Any thread may call it. */
@@ -87,6 +93,9 @@ public final class MainlineRecorder {
                 repository.inspectUpdate(oldCommit, tip, initialChanges.submissions());
         if (initialChanges.nextSequence() > 0) {
             repository.requireSameRepository(oldCommit, tip);
+        }
+        if (!oldCommit.equals(tip)) {
+            repository.recordMove(oldCommit, tip, /* isUnseen= */ state.fenceEpoch() != state.epoch());
         }
         for (int count = 0; count < MAX_COMMANDS_PER_INSPECTION; count++) {
             UndecidedChanges changes = queue.readState(MainlineRecorder::readUndecidedChanges);

@@ -77,6 +77,9 @@ public final class ShadowLandingRepository extends GitLandingRepository {
         return new IntentOutcome(IntentOutcome.Kind.LANDED, "");
     }
 
+    @Override
+    public void recordMove(String oldCommit, String tip, boolean isUnseen) {}
+
     /** Only the next merge has a commit, so no other change is evidence. */
     @Override
     public boolean canCreateCommit(String tip, List<Submission> otherChanges, long commitTimeS) {

@@ -72,6 +72,15 @@ final class WaitClassifier {
             return new WaitStatus(
                     WaitReason.HELD,
                     "Held because builds fail without this change too. It re-enters at the end of the queue when they recover.");
+        } else if (hold == HoldReason.CONTAINED) {
+            return new WaitStatus(
+                    WaitReason.HELD,
+                    "Held because its commits are part of change "
+                            + change.getHoldHistory().awaitedChanges().stream()
+                                    .filter(id -> queue.findUndecidedChange(id) != null)
+                                    .findFirst()
+                                    .orElseThrow()
+                            + ". It fails as empty_diff if that change lands, and is built otherwise.");
         } else if (hold != null) {
             return new WaitStatus(
                     WaitReason.HELD,

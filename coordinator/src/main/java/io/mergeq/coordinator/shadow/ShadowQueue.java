@@ -75,7 +75,8 @@ record ShadowQueue(QueueService service, TargetAnalyzer analyzer, int maxTargetC
                         /* supersedes= */ null,
                         /* administrator= */ true,
                         /* failure= */ null,
-                        /* conflictKeys= */ List.of()))
+                        /* conflictKeys= */ List.of(),
+                        /* containers= */ List.of()))
                 .join();
         Optional<Rejection> rejection =
                 service.executeCommand(new Command.SubmitBranch(branch)).join();

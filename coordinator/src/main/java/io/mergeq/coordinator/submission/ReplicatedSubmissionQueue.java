@@ -18,6 +18,7 @@ import io.mergeq.git.submission.SubmissionQueue;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,11 @@ record ReplicatedSubmissionQueue(QueueService service, MainlineRecorder recorder
     @Override
     public void recordMainline() throws GitException {
         recorder.recordRemoteTip();
+    }
+
+    @Override
+    public Set<ChangeId> listRewriteConflicts() {
+        return recorder.listRewriteConflicts();
     }
 
     @Override

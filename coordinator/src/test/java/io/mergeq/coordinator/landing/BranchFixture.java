@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Submits branches to a {@link LandingFixture} with the production analysis. */
@@ -120,6 +121,11 @@ final class BranchFixture implements SubmissionQueue {
         new MainlineRecorder(
                         queue, mirror, inspector, queue.options, new FenceGuard(queue, mirror, queue.options, "own"))
                 .recordRemoteTip();
+    }
+
+    @Override
+    public Set<ChangeId> listRewriteConflicts() {
+        return queue.readState(LandingState::readState).rewriteConflicts();
     }
 
     @Override

@@ -175,21 +175,67 @@ class RestoredQueueTest {
         assertThat(history.landBranch("copy")).isEqualTo(FEATURE);
     }
 
-    /** An open bug: see "Undecidable" in journal/landed-content.md. */
-    @Test
-    void omitsForgottenSquashedParentThatForcePushRemoved() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"leak, false", "child, false", "leak, true", "child, true"})
+    void refusesBranchOfForgottenChangeThatForcePushRemoved(String branch, boolean mergesCommits) throws IOException {
+        if (mergesCommits) {
+            history.enableMergeCommits();
+        }
         String oldTip = remote.resolveRevision("main");
         LandingFixture.Backup backup = queue.createBackup();
-        history.landNewBranch("leak", "main", FEATURE);
+        String leak = history.landNewBranch("leak", "main", FEATURE);
         history.moveMainline(oldTip);
         backup.restoreQueue();
         history.pushCommit("child", "leak", CHILD);
 
-        Map<String, String> edits = history.landBranch("child");
+        assertThatThrownBy(() -> history.branches.submitBranch(branch))
+                .hasMessageContainingAll(leak, "of change leak, which a force-push removed", "x/feature");
+    }
 
-        assertThatThrownBy(() -> assertThat(edits).isEqualTo(CHILD))
-                .as("expected to fail")
-                .isInstanceOf(AssertionError.class);
+    @Test
+    void failsRestoredChangeWhoseLandingForcePushRemoved() throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        history.branches.submitNewBranch("leak", "main", FEATURE);
+        LandingFixture.Backup backup = queue.createBackup();
+        history.landBranch("leak");
+        history.moveMainline(oldTip);
+        backup.restoreQueue();
+
+        history.resolveChange("leak");
+
+        queue.assertFailed("leak", FailureReason.MERGE_CONFLICT, "which a force-push removed");
+        assertThat(remote.resolveRevision("main")).isEqualTo(oldTip);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"before the backup", "pushed after the backup", "landed after the backup", "after the restore"})
+    void repeatedChildUndoesOnlyRevertThatQueueHasSeen(String revert) throws IOException {
+        Map<String, String> deletion = Map.of("x/feature", "");
+        history.landNewBranch("parent", "main", FEATURE);
+        history.pushCommit("child", "parent", CHILD);
+        if (revert.equals("before the backup")) {
+            history.pushCommit("main", "main", deletion);
+        }
+        LandingFixture.Backup backup = queue.createBackup();
+        switch (revert) {
+            case "pushed after the backup" -> history.pushCommit("main", "main", deletion);
+            case "landed after the backup" -> history.landNewBranch("revert", "main", deletion);
+            case "before the backup" -> history.pushCommit("main", "main", Map.of("z/other", "1"));
+            default -> {}
+        }
+        backup.restoreQueue();
+        history.recordMainline();
+        if (revert.equals("after the restore")) {
+            history.pushCommit("main", "main", deletion);
+        }
+
+        if (revert.endsWith("after the backup")) {
+            assertThatThrownBy(() -> history.branches.submitBranch("child"))
+                    .hasMessageContainingAll("contains the reverted commit", remote.resolveRevision("main"));
+        } else {
+            assertThat(history.landBranch("child")).containsOnlyKeys("x/feature", "y/child");
+        }
     }
 
     private void landChange(String id, boolean oldRelease) throws IOException {

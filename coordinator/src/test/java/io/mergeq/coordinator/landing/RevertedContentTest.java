@@ -260,6 +260,96 @@ class RevertedContentTest {
                 .hasMessageContainingAll(parent, "of change leak, which a force-push removed", "x/feature");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"recorded", "unrecorded", "followed by another", "pruned", "merge commits"})
+    void refusesBranchOfDirectPushThatForcePushRemoved(String forcePush) throws IOException {
+        if (forcePush.equals("merge commits")) {
+            history.enableMergeCommits();
+        }
+        history.landNewBranch("earlier", "main", Map.of("z/earlier", "1"));
+        String oldTip = remote.resolveRevision("main");
+        String secret = history.pushCommit("main", "main", FEATURE);
+        remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", oldTip);
+        if (forcePush.equals("pruned")) {
+            remote.getRemoteGit().runCommand("gc", "--quiet", "--prune=now");
+            queue.replaceLeader();
+        }
+        if (!forcePush.equals("unrecorded")) {
+            history.recordMainline();
+        }
+        if (forcePush.equals("followed by another")) {
+            history.pushCommit("main", "main", Map.of("z/other", "1"));
+            history.moveMainline(oldTip);
+        }
+        remote.getCloneGit().runCommand("push", remote.getUrl(), secret + ":refs/heads/work");
+        history.pushCommit("work", "work", CHILD);
+
+        assertThatThrownBy(() -> history.branches.submitBranch("work"))
+                .hasMessageContainingAll(secret, "which a force-push removed", "x/feature");
+    }
+
+    @Test
+    void landsAccidentalPushThatItsAuthorSubmits() throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        history.moveMainline(history.pushCommit("work", "main", FEATURE));
+        history.moveMainline(oldTip);
+        history.branches.submitBranch("work");
+        history.pushCommit("work", "work", CHILD);
+
+        history.branches.submitBranch("work", new ChangeId("second"));
+
+        assertThat(history.landBranch("second")).containsOnlyKeys("x/feature", "y/child");
+    }
+
+    @Test
+    void refusesRemovedPushAboveRemovedPushOfAnotherAuthor() throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        String secret = history.pushCommit("main", "main", FEATURE);
+        remote.writeFiles(CHILD);
+        remote.getCloneGit().runCommand("add", "--all");
+        remote.getCloneGit().runCommand("commit", "--message=Work", "--author=Other <other@example.com>");
+        remote.getCloneGit().runCommand("push", remote.getUrl(), "HEAD:refs/heads/work");
+        history.moveMainline(remote.resolveRevision("work"));
+        history.moveMainline(oldTip);
+
+        assertThatThrownBy(() -> history.branches.submitBranch("work")).hasMessageContaining(secret);
+    }
+
+    /** No fix exists: see "Undecidable" in journal/landed-content.md. */
+    @Test
+    void omitsDirectPushThatWasRemovedBeforeAnyPoll() throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", history.pushCommit("work", "main", FEATURE));
+        history.pushCommit("work", "work", CHILD);
+        history.moveMainline(oldTip);
+
+        Map<String, String> edits = history.landBranch("work");
+
+        assertThatThrownBy(() -> assertThat(edits).isEqualTo(CHILD))
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsChildThatIsSubmittedWhileItsParentConflictsWithForcePush(boolean parentMerges) throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        history.landNewBranch("removed", "main", Map.of("x/removed", "1"));
+        String removedTip = remote.resolveRevision("main");
+        history.branches.submitNewBranch(
+                "parent", parentMerges ? "removed" : "main", Map.of(parentMerges ? "x/parent" : "x/removed", "2"));
+        history.moveMainline(oldTip);
+        Map<String, String> edits = Map.of("x/removed", "3", "y/child", "1");
+
+        history.branches.submitNewBranch("child", "parent", edits);
+
+        assertThat(queue.getChange("child").getHoldReason()).isEqualTo(HoldReason.PARENT_HELD);
+        history.moveMainline(removedTip);
+        history.landBranch("parent");
+        assertThat(history.landBranch("child")).isEqualTo(edits);
+        queue.assertLandedAsBuilt("child");
+    }
+
     @Test
     void landsRemovedStackThatIsSubmittedAgain() throws IOException {
         String oldTip = remote.resolveRevision("main");

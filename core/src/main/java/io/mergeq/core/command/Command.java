@@ -94,6 +94,9 @@ public sealed interface Command {
     record SubmitBranch(BranchSubmission branch) implements Command {
         @Override
         public int getMinRulesVersion() {
+            if (!branch.containers().isEmpty()) {
+                return RulesVersion.V4;
+            }
             return branch.conflictKeys().isEmpty() ? RulesVersion.V1 : RulesVersion.V2;
         }
 

@@ -17,7 +17,9 @@ public enum HoldReason {
     /** The planner considers it unsound. It is released once the conflicting changes that preceded it have left the queue. */
     SUSPECTED,
     /** Its builds fail without an earlier change that was held. It is released behind that change. */
-    PREREQUISITE_HELD;
+    PREREQUISITE_HELD,
+    /** Its commits are part of an earlier undecided change. It fails if that change lands, and is released otherwise. */
+    CONTAINED;
 
     /** Returns whether the held change is a suspect, or waits for one. */
     public boolean isCausedBySuspect() {

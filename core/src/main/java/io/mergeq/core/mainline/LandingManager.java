@@ -245,7 +245,9 @@ public final class LandingManager implements MainlineCommandVisitor<CommandRejec
     private void updateRewriteConflicts(List<ChangeId> unmergeableChanges) {
         for (ChangeId id : unmergeableChanges) {
             PendingChange change = state.findUndecidedChange(id);
-            if (change != null && change.holdReason != HoldReason.REWRITE_CONFLICT) {
+            if (change != null
+                    && change.holdReason != HoldReason.REWRITE_CONFLICT
+                    && change.holdReason != HoldReason.CONTAINED) {
                 holds.holdChange(change, HoldReason.REWRITE_CONFLICT);
             }
         }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param administrator whether the submitter may supersede another user's change
  * @param failure the verdict, if the change cannot be applied to the mainline
  * @param conflictKeys if not empty, the analysis survives landings, and later submissions that have only other keys
+ * @param containers the undecided changes that have all its commits, for whose verdicts it is held
  */
 public record BranchSubmission(
         Submission submission,
@@ -23,4 +24,7 @@ public record BranchSubmission(
         @Nullable ChangeId supersedes,
         boolean administrator,
         Verdict.@Nullable Failed failure,
-        List<Integer> conflictKeys) {}
+        List<Integer> conflictKeys,
+        List<ChangeId> containers) {
+    public static final int MAX_CONTAINER_COUNT = HoldHistory.MAX_AWAITED_CHANGES;
+}

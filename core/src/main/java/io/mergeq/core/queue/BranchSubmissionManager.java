@@ -55,6 +55,9 @@ public final class BranchSubmissionManager {
         if (state.rulesVersion >= RulesVersion.V2) {
             state.mainline.analysisConflicts.invalidateAnalyses(branch.conflictKeys(), state.nextSequence);
         }
+        if (!branch.containers().isEmpty() && branch.failure() == null) {
+            verdicts.getContainedChanges().holdChange(state.requireUndecidedChange(id), branch.containers());
+        }
         if (superseded != null) {
             verdicts.resolveChange(superseded, new Verdict.Cancelled(submission.submitter(), id));
         }
@@ -91,7 +94,9 @@ public final class BranchSubmissionManager {
         // If the superseded change has landed, its commits are no longer part of the new one.
         boolean unaffected = state.mainline.analysisConflicts.isAnalysisValid(branch)
                 && (branch.supersedes() == null || state.findUndecidedChange(branch.supersedes()) != null);
-        if (!(unchanged || unaffected) || state.timeMs >= branch.expiresAtMs()) {
+        if (!(unchanged || unaffected)
+                || state.timeMs >= branch.expiresAtMs()
+                || branch.containers().stream().anyMatch(id -> state.findUndecidedChange(id) == null)) {
             throw new CommandRejectedException(
                     Rejection.Reason.STALE_ANALYSIS, "the queue changed during the analysis of the branch");
         }

@@ -243,7 +243,7 @@ public final class HoldManager {
     private boolean isReleaseDue(PendingChange change) {
         return switch (Objects.requireNonNull(change.holdReason)) {
             case PARENT_HELD, GRAPH_EXTENDED -> true;
-            case REWRITE_CONFLICT, SUSPECTED, PREREQUISITE_HELD -> false;
+            case REWRITE_CONFLICT, SUSPECTED, PREREQUISITE_HELD, CONTAINED -> false;
             case MAINLINE_BROKEN -> state.mainline.isVerified() && isRepaired(change);
             case MAINLINE_UNVERIFIED, MAINLINE_REWRITTEN -> state.mainline.isVerified();
         };

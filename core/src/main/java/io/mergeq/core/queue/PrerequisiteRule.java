@@ -70,7 +70,9 @@ final class PrerequisiteRule {
 
     /** Returns the held changes that were accepted before {@code change}. */
     static Stream<PendingChange> streamHeldPredecessors(QueueState state, PendingChange change) {
-        Stream<PendingChange> heldChanges = state.mainline.heldChanges.values().stream();
+        // The container of a contained change has its content.
+        Stream<PendingChange> heldChanges =
+                state.mainline.heldChanges.values().stream().filter(held -> held.holdReason != HoldReason.CONTAINED);
         if (state.rulesVersion >= RulesVersion.V4) {
             // A change that arrives while an earlier one no longer merges was not written on top of it.
             return heldChanges.filter(held -> isAcceptedBefore(held, change)

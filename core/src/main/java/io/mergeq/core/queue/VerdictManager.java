@@ -38,6 +38,7 @@ public final class VerdictManager {
     private final BuildManager builds;
     private final HoldManager holds;
     private final MoveManager moves;
+    private final ContainedChanges containedChanges;
 
     /** The changes whose verdict must be re-evaluated before the transition ends. */
     private final NavigableSet<PendingChange> worklist = new TreeSet<>(PendingChange.QUEUE_ORDER);
@@ -50,6 +51,11 @@ public final class VerdictManager {
         this.builds = builds;
         this.moves = new MoveManager(state, builds);
         this.holds = new HoldManager(state, builds, worklist::add);
+        this.containedChanges = new ContainedChanges(state, this);
+    }
+
+    ContainedChanges getContainedChanges() {
+        return containedChanges;
     }
 
     MoveManager getMoves() {
@@ -166,6 +172,7 @@ public final class VerdictManager {
         }
         state.history.addChange(
                 new FinalChange(outcome, submission.payload(), submission.submitter(), submission.contentDigest()));
+        containedChanges.applyOutcome(outcome);
     }
 
     /** Refutes the builds that assumed the other outcome. A landing reads only the dependents that it can affect. */

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -177,6 +178,13 @@ public final class LandedCommits {
                 }
             }
         }
+    }
+
+    /** Returns the commit that has last reverted {@code landing} of {@code branch}, unless that was undone. */
+    public Optional<Commit> findRevert(Branch branch, Commit landing) throws GitException {
+        RevertState state = findRevertState(
+                landing, branch.mainline(), graph.findAncestors(branch.head()).minus(branch.mainline()));
+        return state.reverted() ? Optional.of(state.lastCommit()) : Optional.empty();
     }
 
     private String formatPaths(Commit commit) throws GitException {

@@ -146,14 +146,17 @@ record LandingRecognizer(Mirror mirror) {
         return merges;
     }
 
+    /** The list of a landing omits the commits that were pushed directly. After a revert, the head need not be listed. */
+    static boolean listsChange(List<String> listedCommits, AcceptedBranch branch) {
+        return listedCommits.contains(branch.change().commit())
+                || Set.copyOf(listedCommits).equals(Set.copyOf(branch.analysis().ownCommits()));
+    }
+
     /** Returns whether {@code commit}, whose {@code message} has the id of {@code branch}, is its landing. */
     private boolean isLanding(String commit, String parent, String message, AcceptedBranch branch) throws GitException {
         List<String> listedCommits = SquashedMessage.findListedCommits(message);
         if (!listedCommits.isEmpty()) {
-            // The list omits the commits that were pushed directly. After a revert, the head need not be listed.
-            return listedCommits.contains(branch.change().commit())
-                    || Set.copyOf(listedCommits)
-                            .equals(Set.copyOf(branch.analysis().ownCommits()));
+            return listsChange(listedCommits, branch);
         }
         if (!mirror.tryFetchCommits(List.of(branch.change().commit()))) {
             return true;

@@ -1,34 +1,43 @@
 package io.mergeq.git.submission;
 
+import com.google.common.collect.Lists;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.CloneRefs;
+import io.mergeq.git.CommitWriter;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitTask;
+import io.mergeq.git.Mirror;
 import io.mergeq.git.TagVersion;
+import io.mergeq.git.TreeMerger;
 import io.mergeq.git.targets.DiffAnalysis;
 import io.mergeq.git.targets.TargetAnalyzer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
 /** Does the slow part of a submission: the trial merge, the loading of target graphs, and the pin. */
 final class BranchAnalyzer {
+    private final Mirror mirror;
+    private final SubmissionQueue queue;
     private final ChangeApplier applier;
     private final TargetAnalyzer targets;
     private final CommitPins pins;
     private final CloneRefs cloneRefs;
 
-    BranchAnalyzer(ChangeApplier applier, TargetAnalyzer targets, CommitPins pins, CloneRefs cloneRefs) {
-        this.applier = applier;
+    BranchAnalyzer(Mirror mirror, SubmissionQueue queue, TargetAnalyzer targets) {
+        this.mirror = mirror;
+        this.queue = queue;
+        this.applier = new ChangeApplier(mirror);
         this.targets = targets;
-        this.pins = pins;
-        this.cloneRefs = cloneRefs;
+        this.pins = new CommitPins(mirror, queue);
+        this.cloneRefs = mirror.getCloneRefs();
     }
 
     /**
@@ -40,6 +49,9 @@ final class BranchAnalyzer {
         GitChange change = landed.createChange(branch.name(), stack);
         GitTask<Optional<TagVersion>> tagVersion = GitTask.startTask(cloneRefs::readTagVersion);
         ApplyResult result = applyStack(request.id(), change, branch, stack, landed);
+        if (result.failure() != null && hasRewriteConflict(stack)) {
+            result = applyToOwnBase(request.id(), change);
+        }
         ApplyResult.Failure failure = result.failure();
         if (failure != null) {
             String prefix = failure.change().equals(request.id())
@@ -85,6 +97,23 @@ final class BranchAnalyzer {
                 .forEachOrdered(ancestor -> changes.add(createTreeChange(ancestor.getId(), ancestor.change())));
         changes.add(createTreeChange(id, change));
         return applier.applyFetchedChanges(branch.mainlineCommit(), changes, ChangeApplier.TRIAL_TIME_S);
+    }
+
+    /** A branch with such an ancestor is held with it, and merges again if the removed content returns. */
+    private boolean hasRewriteConflict(BranchStack stack) {
+        return !stack.ancestors().isEmpty()
+                && !Collections.disjoint(
+                        Lists.transform(stack.ancestors(), AcceptedBranch::getId), queue.listRewriteConflicts());
+    }
+
+    private ApplyResult applyToOwnBase(ChangeId id, GitChange change) throws GitException {
+        String base = new CommitWriter(mirror)
+                .writeInternalCommit(
+                        new TreeMerger(mirror).computeBaseTree(change),
+                        change.baseCommits(),
+                        ChangeApplier.TRIAL_TIME_S,
+                        "");
+        return applier.applyFetchedChanges(base, List.of(createTreeChange(id, change)), ChangeApplier.TRIAL_TIME_S);
     }
 
     private static String describeEmptyBranch(BranchStack stack, GitChange change, LandedChanges landed) {

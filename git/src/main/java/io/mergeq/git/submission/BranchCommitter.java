@@ -75,7 +75,11 @@ final class BranchCommitter {
                 || !landed.advanceMainline(mainline)
                 || !analyzed.stack()
                         .isEquivalent(BranchStack.computeStack(
-                                branch, baseId, view.findRelatedChanges(branch, baseId), landed))) {
+                                branch,
+                                baseId,
+                                view.findRelatedChanges(branch, baseId),
+                                landed,
+                                state.rulesVersion()))) {
             return Optional.empty();
         }
         ChangeId previousId = analyzed.stack().findPreviousId();
@@ -104,6 +108,7 @@ final class BranchCommitter {
                 state.rulesVersion() >= RulesVersion.V3 ? analyzed.findFailure(earlierChanges) : analyzed.failure(),
                 conflictsWithAll
                         ? List.of()
-                        : branch.listKeys().stream().map(String::hashCode).toList()));
+                        : branch.listKeys().stream().map(String::hashCode).toList(),
+                analyzed.stack().containers()));
     }
 }

@@ -1,6 +1,8 @@
 package io.mergeq.git.submission;
 
 import com.google.common.collect.Lists;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.queue.BranchSubmission;
 import io.mergeq.core.queue.ChangeId;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,14 +23,47 @@ import org.jspecify.annotations.Nullable;
  * @param ancestors the pending changes that it is stacked on, oldest first
  * @param ownCommits its commits that belong to no other change, parents first
  * @param tipOwner the other change to which its last commit belongs
+ * @param containers the pending changes that have its last commit and later ones. The other components ignore them, because the
+ *     branch is built only if none of them lands
  */
 record BranchStack(
         @Nullable AcceptedBranch previous,
         List<AcceptedBranch> ancestors,
         List<FetchedBranch.Commit> ownCommits,
-        @Nullable AcceptedBranch tipOwner) {
+        @Nullable AcceptedBranch tipOwner,
+        List<ChangeId> containers) {
     static BranchStack computeStack(
-            FetchedBranch branch, @Nullable ChangeId baseId, Collection<AcceptedBranch> pending, LandedChanges landed) {
+            FetchedBranch branch,
+            @Nullable ChangeId baseId,
+            Collection<AcceptedBranch> pending,
+            LandedChanges landed,
+            int rulesVersion) {
+        List<ChangeId> containers = new ArrayList<>();
+        while (true) {
+            BranchStack stack = computeWithoutContainers(branch, baseId, pending, landed, List.copyOf(containers));
+            AcceptedBranch owner = stack.tipOwner;
+            // A second branch at the same commit would fail for the same cause as the first.
+            if (rulesVersion < RulesVersion.V4
+                    || owner == null
+                    || !stack.ownCommits.isEmpty()
+                    || !stack.ancestors.contains(owner)
+                    || owner.change().commit().equals(branch.tip().id())
+                    || stack.ancestors.stream()
+                            .dropWhile(ancestor -> !ancestor.equals(owner))
+                            .anyMatch(ancestor -> ancestor.getId().equals(baseId))
+                    || containers.size() == BranchSubmission.MAX_CONTAINER_COUNT) {
+                return stack;
+            }
+            containers.add(owner.getId());
+        }
+    }
+
+    private static BranchStack computeWithoutContainers(
+            FetchedBranch branch,
+            @Nullable ChangeId baseId,
+            Collection<AcceptedBranch> pending,
+            LandedChanges landed,
+            List<ChangeId> containers) {
         Set<String> commitIds = branch.collectCommitIds();
         Map<ChangeId, AcceptedBranch> pendingById =
                 pending.stream().collect(Collectors.toMap(AcceptedBranch::getId, Function.identity()));
@@ -37,12 +72,13 @@ record BranchStack(
                 .findFirst()
                 .orElse(null);
         // Superseding the previous change also ends the changes that are stacked on it.
-        List<AcceptedBranch> contained = pending.stream()
+        List<AcceptedBranch> candidates = pending.stream()
                 .filter(other -> other.getId().equals(baseId)
                         || other.analysis().ownCommits().stream().anyMatch(commitIds::contains))
-                .filter(other ->
-                        previous == null || !listChain(other, pendingById).contains(previous))
+                .filter(other -> listChain(other, pendingById).stream()
+                        .noneMatch(member -> member.equals(previous) || containers.contains(member.getId())))
                 .toList();
+        List<AcceptedBranch> contained = omitContainedChanges(candidates);
         List<AcceptedBranch> ancestors = contained.stream()
                 .map(other -> listChain(other, pendingById))
                 .max(Comparator.comparingInt(List::size))
@@ -69,7 +105,19 @@ record BranchStack(
                         .filter(other -> other.analysis().ownCommits().contains(tip))
                         .findFirst()
                         .or(() -> landed.findOwner(tip))
-                        .orElse(null));
+                        .orElse(null),
+                containers);
+    }
+
+    /** A change that is held for its container has no commits of its own yet. */
+    private static List<AcceptedBranch> omitContainedChanges(List<AcceptedBranch> changes) {
+        Set<String> innerCommits = changes.stream()
+                .flatMap(change -> change.analysis().ownCommits().stream()
+                        .filter(id -> !id.equals(change.change().commit())))
+                .collect(Collectors.toSet());
+        return changes.stream()
+                .filter(change -> !innerCommits.contains(change.change().commit()))
+                .toList();
     }
 
     @Nullable
@@ -85,6 +133,7 @@ record BranchStack(
     /** Returns whether an analysis of this stack holds for {@code other}. Ancestors below the parent may have landed. */
     boolean isEquivalent(BranchStack other) {
         return ownCommits.equals(other.ownCommits)
+                && containers.equals(other.containers)
                 && Objects.equals(findParentId(), other.findParentId())
                 && Objects.equals(findPreviousId(), other.findPreviousId());
     }

@@ -5,7 +5,6 @@ import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.SubmissionLog;
-import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
@@ -66,8 +65,7 @@ public final class BranchSubmitter {
         this.fetcher = new BranchFetcher(mirror);
         this.answers = new RequestAnswers(queue, pending, fetcher);
         this.reader = new BranchReader(mirror.getGit());
-        this.analyzer = new BranchAnalyzer(
-                new ChangeApplier(mirror), targets, new CommitPins(mirror, queue), mirror.getCloneRefs());
+        this.analyzer = new BranchAnalyzer(mirror, queue, targets);
         this.mainlineIds = new MainlineChangeIds(mirror.getGit(), MainlineChangeIds.DEFAULT_PAGE_SIZE);
         this.atomicPushes = new AtomicPushCheck(mirror);
         this.commitOptions = commitOptions;
@@ -86,7 +84,7 @@ public final class BranchSubmitter {
         mainlineIds.advanceTip(mainlineCommit);
         FetchedBranch branch = reader.readBranch("HEAD", new BranchFetcher.Tips(mainlineCommit, mainlineCommit));
         LandedChanges landed = new LandedChanges(mirror, queue, commitOptions, updateIndex(), branch);
-        BranchStack stack = BranchStack.computeStack(branch, null, List.of(), landed);
+        BranchStack stack = BranchStack.computeStack(branch, null, List.of(), landed, RulesVersion.LATEST);
         targets.analyzeDiff(mainlineCommit, mainlineCommit).computeImpact(Map.of(), maxTargetCount);
         analyzer.analyzeBranch(new BranchRequest(ChangeId.MAINLINE, "HEAD", "", false), branch, stack, landed, 0)
                 .createChange(List.of(), maxTargetCount)
@@ -176,13 +174,13 @@ public final class BranchSubmitter {
         if (commitOptions.mergesCommits()) {
             reader.requireNoReservedTrailer(branch);
         }
-        LandedChanges landed = new LandedChanges(mirror, queue, commitOptions, state, branch);
-        recordDirectPush(branch.mainlineCommit(), queueMainline, landed);
+        LandedChanges landed = readLandedChanges(state, branch);
         BranchStack stack = BranchStack.computeStack(
                 branch,
                 request.findBaseChangeId(),
                 pending.readQueue(view -> view.findRelatedChanges(branch, request.findBaseChangeId())),
-                landed);
+                landed,
+                state.rulesVersion());
         AcceptedBranch previous = stack.previous();
         if (previous != null && previous.change().commit().equals(branch.tip().id())) {
             return Optional.of(new SubmissionResult.Accepted(previous.getId()));
@@ -214,17 +212,24 @@ public final class BranchSubmitter {
         return committer.commitChange(analyzed, landed, expiresAtMs);
     }
 
-    /** Builds start from the queue's mainline, and would fail a branch that needs a direct push which the lander has not seen. */
-    private void recordDirectPush(String fetchedMainline, String queueMainline, LandedChanges landed)
-            throws IOException {
-        if (!fetchedMainline.equals(queueMainline)
-                && queue.findIntent(fetchedMainline).isEmpty()) {
+    /**
+     * First records a direct push that the lander has not seen. Builds start from the queue's mainline and would fail a branch that
+     * needs the push, and the analysis reads the records of the move.
+     */
+    private LandedChanges readLandedChanges(SubmissionLog.Read state, FetchedBranch branch) throws IOException {
+        String queueMainline = requireMainline(state);
+        String fetchedMainline = branch.mainlineCommit();
+        boolean isRecorded = fetchedMainline.equals(queueMainline)
+                || queue.findIntent(fetchedMainline).isPresent();
+        if (!isRecorded) {
             queue.recordMainline();
-            if (landed.isBasedOnUnrecordedCommit()
-                    && queueMainline.equals(updateIndex().mainlineCommit())) {
-                throw new IOException("the queue has not recorded the mainline's commit " + fetchedMainline + " yet");
-            }
+            isRecorded = !queueMainline.equals(updateIndex().mainlineCommit());
         }
+        LandedChanges landed = new LandedChanges(mirror, queue, commitOptions, state, branch);
+        if (!isRecorded && landed.dependsOnUnrecordedCommit()) {
+            throw new IOException("the queue has not recorded the mainline's commit " + fetchedMainline + " yet");
+        }
+        return landed;
     }
 
     private static String requireMainline(SubmissionLog.Read state) throws IOException {

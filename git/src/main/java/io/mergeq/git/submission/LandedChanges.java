@@ -14,6 +14,7 @@ import io.mergeq.git.Mirror;
 import io.mergeq.git.history.BaseCalculator;
 import io.mergeq.git.history.CommitGraph;
 import io.mergeq.git.history.LandedCommits;
+import io.mergeq.git.history.MoveRecords;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,10 +37,10 @@ final class LandedChanges {
     private final LandedCommits.Branch commits;
 
     /**
-     * Maps commits of the branch to a landing of which the queue has no record. Users repeat their submissions after a restore,
-     * so such a commit does not land again even if it was reverted.
+     * Maps commits of the branch to the description of a landing or a revert of which the queue has no record. Users repeat their
+     * submissions after a restore, so such a commit does not land again even if it was reverted.
      */
-    private final Map<String, CommitGraph.Commit> forgottenLandings = new HashMap<>();
+    private final Map<String, String> forgottenLandings = new HashMap<>();
 
     private List<AcceptedBranch> laterChanges = List.of();
     private String queueMainline;
@@ -58,22 +59,42 @@ final class LandedChanges {
         landedCommits = new LandedCommits(mirror, fetchedMainline, List.of(head), queue::findFinalChange);
         commits = landedCommits.classifyCommits(head, fetchedMainline, List.of());
         if (!commits.unlanded().isEmpty()) {
-            commits.landings().forEach((landing, listed) -> {
-                if (!isRecordedPush(Objects.requireNonNull(landing.change()))) {
-                    listed.forEach(commit -> forgottenLandings.put(commit.id(), landing));
-                }
-            });
+            findForgottenLandings(state);
         }
+    }
+
+    private void findForgottenLandings(SubmissionLog.Read state) throws GitException {
+        Set<String> unseenCommits =
+                state.restored() && hasRevertedCommits() ? new MoveRecords(mirror).readUnseenCommits() : Set.of();
+        for (Map.Entry<CommitGraph.Commit, CommitGraph.CommitSet> entry :
+                commits.landings().entrySet()) {
+            CommitGraph.Commit landing = entry.getKey();
+            Optional<String> lostEvent = Optional.empty();
+            if (!isRecordedPush(Objects.requireNonNull(landing.change()))) {
+                lostEvent = Optional.of("that push");
+            } else if (!unseenCommits.isEmpty()
+                    && !entry.getValue().intersect(commits.unlanded()).isEmpty()) {
+                lostEvent = landedCommits
+                        .findRevert(commits, landing)
+                        .filter(revert -> unseenCommits.contains(revert.id()))
+                        .map(revert -> "the submissions that preceded its revert " + revert.id());
+            }
+            lostEvent
+                    .map(event -> "landed in commit " + landing.id() + " as change " + landing.change()
+                            + ", and the queue has no record of " + event
+                            + "; to land reverted content again, cherry-pick it onto the mainline")
+                    .ifPresent(text -> entry.getValue().forEach(commit -> forgottenLandings.put(commit.id(), text)));
+        }
+    }
+
+    private boolean hasRevertedCommits() {
+        return commits.landings().values().stream()
+                .anyMatch(listed -> !listed.intersect(commits.unlanded()).isEmpty());
     }
 
     /** Explains why the branch has no own commits, if it has reverted ones. */
     Optional<String> describeForgottenLanding() {
-        return Optional.ofNullable(forgottenLandings.get(commits.head())).map(LandedChanges::describeLanding);
-    }
-
-    private static String describeLanding(CommitGraph.Commit landing) {
-        return "landed in commit " + landing.id() + " as change " + landing.change()
-                + ", and the queue has no record of that push; to land reverted content again, cherry-pick it onto the mainline";
+        return Optional.ofNullable(forgottenLandings.get(commits.head()));
     }
 
     /** Returns the changes on the fetched mainline since the branch left it. */
@@ -83,13 +104,14 @@ final class LandedChanges {
                 .collect(Collectors.toSet());
     }
 
-    /** Returns whether the branch contains a mainline commit that the queue lacked before the fetch. */
-    boolean isBasedOnUnrecordedCommit() {
+    /** Returns whether the branch contains a mainline commit that the queue lacked before the fetch, or may undo one. */
+    boolean dependsOnUnrecordedCommit() {
         CommitGraph graph = landedCommits.getGraph();
-        return !graph.findAncestors(commits.head())
-                .intersect(commits.mainline())
-                .minus(graph.findAncestors(mainlineBeforeFetch))
-                .isEmpty();
+        return hasRevertedCommits()
+                || !graph.findAncestors(commits.head())
+                        .intersect(commits.mainline())
+                        .minus(graph.findAncestors(mainlineBeforeFetch))
+                        .isEmpty();
     }
 
     /** Returns the changes that landed after the fetch. */
@@ -131,12 +153,15 @@ final class LandedChanges {
                 ownCommits, Set.copyOf(Lists.transform(stack.ancestors(), AcceptedBranch::getId)));
         removedLandings.requireNoRemovedCommits(
                 commits.landings().values().stream().reduce(ownCommits, CommitGraph.CommitSet::minus),
-                graph.getForkPoint());
+                graph.getForkPoint(),
+                stack.previous() == null
+                        ? List.of()
+                        : stack.previous().analysis().ownCommits());
         for (CommitGraph.Commit commit : ownCommits) {
-            CommitGraph.Commit landing = forgottenLandings.get(commit.id());
+            String landing = forgottenLandings.get(commit.id());
             if (landing != null) {
                 throw new InvalidBranchException(
-                        name, "contains the reverted commit " + commit.id() + ", which " + describeLanding(landing));
+                        name, "contains the reverted commit " + commit.id() + ", which " + landing);
             }
         }
         landedCommits.requireNoReapplication(commits, ownCommits);

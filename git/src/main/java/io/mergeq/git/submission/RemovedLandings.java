@@ -1,5 +1,6 @@
 package io.mergeq.git.submission;
 
+import com.google.common.collect.Lists;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.SubmissionLog;
@@ -11,15 +12,18 @@ import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.SquashedMessage;
 import io.mergeq.git.history.CommitGraph.Commit;
 import io.mergeq.git.history.CommitGraph.CommitSet;
+import io.mergeq.git.history.MoveRecords;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a branch that would bring back a landed change that a force-push removed. Its author may not know of the force-push, whose
+ * Refuses a branch that would bring back a landed change or a direct push that a force-push removed. Its author may not know of the force-push, whose
  * purpose may have been to remove a secret.
  *
  * @param state the queue before the fetch of {@code branch}
@@ -27,26 +31,60 @@ import org.jspecify.annotations.Nullable;
 record RemovedLandings(
         Mirror mirror, SubmissionQueue queue, CommitOptions options, SubmissionLog.Read state, FetchedBranch branch) {
     /**
-     * Throws if one of {@code ownCommits} is a landing, or had landed.
+     * Throws if one of {@code ownCommits} was on the mainline, or had landed.
      *
      * @param ownCommits own commits of the branch that no commit of the mainline lists
      * @param forkPoint a mainline commit that precedes them
+     * @param supersededCommits the own commits of the branch's pending change
      */
-    void requireNoRemovedCommits(CommitSet ownCommits, String forkPoint) throws GitException {
-        Map<String, ChangeId> idsByCommit =
-                ownCommits.isEmpty() || !mayBeRewritten() ? Map.of() : findLandedChanges(ownCommits, forkPoint);
+    void requireNoRemovedCommits(CommitSet ownCommits, String forkPoint, List<String> supersededCommits)
+            throws GitException {
+        Map<String, ChangeId> idsByCommit = new HashMap<>();
+        Set<String> pushedCommits = new HashSet<>();
+        if (!ownCommits.isEmpty() && (state.restored() || mayBeRewritten())) {
+            for (MoveRecords.RemovedCommit removed : new MoveRecords(mirror).readRemovedCommits()) {
+                pushedCommits.add(removed.id());
+                removed.listedCommits().forEach(id -> idsByCommit.put(id, removed.change()));
+            }
+            supersededCommits.forEach(pushedCommits::remove);
+            if (isWithdrawnPush(ownCommits, pushedCommits)) {
+                pushedCommits.clear();
+            }
+            List<AcceptedBranch> changes = mayBeRewritten() ? findLandedChanges(ownCommits, forkPoint) : List.of();
+            for (AcceptedBranch change : Lists.reverse(changes)) {
+                change.analysis().ownCommits().forEach(id -> idsByCommit.put(id, change.getId()));
+            }
+            // Submitting the very commit of a change that the queue knows lands it again.
+            changes.stream()
+                    .filter(change ->
+                            change.change().commit().equals(branch.tip().id()))
+                    .flatMap(change -> change.analysis().ownCommits().stream())
+                    .forEach(id -> {
+                        idsByCommit.remove(id);
+                        pushedCommits.remove(id);
+                    });
+        }
         for (Commit commit : ownCommits) {
             ChangeId id = isLanding(commit) ? commit.change() : idsByCommit.get(commit.id());
-            if (id != null && !commit.parents().isEmpty()) {
+            if ((id != null || pushedCommits.contains(commit.id()))
+                    && !commit.parents().isEmpty()) {
                 List<String> paths = ModifiedPaths.listPaths(
                         mirror.getGit(), commit.parents().get(0), commit.id());
                 throw new InvalidBranchException(
                         branch.name(),
-                        "contains commit " + commit.id() + " of change " + id
+                        "contains commit " + commit.id() + (id == null ? "" : " of change " + id)
                                 + ", which a force-push removed from the mainline (" + ModifiedPaths.formatPaths(paths)
                                 + "); cherry-pick the commits that should land onto the mainline, and submit them");
             }
         }
+    }
+
+    /** Returns whether the branch consists of removed commits of one author, who submits what was pushed by accident. */
+    private boolean isWithdrawnPush(CommitSet ownCommits, Set<String> pushedCommits) {
+        return pushedCommits.containsAll(ownCommits.listIds())
+                && branch.commits().stream()
+                        .filter(commit -> ownCommits.contains(commit.id()))
+                        .allMatch(commit -> commit.author().equals(branch.tip().author()));
     }
 
     private boolean mayBeRewritten() {
@@ -68,10 +106,9 @@ record RemovedLandings(
                         && commit.id().equals(landed.commit()));
     }
 
-    /** Maps {@code commits} to the changes that landed them. Submitting the very commit of such a change lands it again. */
-    private Map<String, ChangeId> findLandedChanges(CommitSet commits, String forkPoint) throws GitException {
+    /** Returns the changes that landed some of {@code commits}, newest first. The records lack the commits of earlier releases. */
+    private List<AcceptedBranch> findLandedChanges(CommitSet commits, String forkPoint) throws GitException {
         ChangeId earlierId = findLatestChange(forkPoint);
-        Map<String, ChangeId> idsByCommit = new HashMap<>();
         List<FinalChange> candidates = queue.streamLandedChanges()
                 .takeWhile(change -> !change.outcome().spec().id().equals(earlierId))
                 .filter(change -> change.outcome().verdict() instanceof Verdict.Landed landed
@@ -87,12 +124,7 @@ record RemovedLandings(
                 changes.add(AcceptedBranch.fromSubmission(candidate.toSubmission()));
             }
         }
-        changes.forEach(
-                change -> change.analysis().ownCommits().forEach(id -> idsByCommit.putIfAbsent(id, change.getId())));
-        changes.stream()
-                .filter(change -> change.change().commit().equals(branch.tip().id()))
-                .forEach(change -> change.analysis().ownCommits().forEach(idsByCommit::remove));
-        return idsByCommit;
+        return changes;
     }
 
     /** A code host's squash or rebase of a pull request lists no commits. */

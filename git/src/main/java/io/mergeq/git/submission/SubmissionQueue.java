@@ -9,6 +9,7 @@ import io.mergeq.core.queue.SubmissionLog;
 import io.mergeq.git.GitException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ public interface SubmissionQueue {
 
     /** Fetches the mainline and records a direct push, unless an intent is open or the queue keeps changing. */
     void recordMainline() throws GitException;
+
+    /** Returns the changes that are held because they conflict with a force-push. */
+    Set<ChangeId> listRewriteConflicts();
 
     Optional<Rejection> executeCommand(Command command);
 }

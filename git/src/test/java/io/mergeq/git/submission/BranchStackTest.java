@@ -3,6 +3,7 @@ package io.mergeq.git.submission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
@@ -154,37 +155,22 @@ class BranchStackTest {
     }
 
     @Test
-    void explainsHowToLandParentThatIsSubmittedAfterItsChild() throws IOException {
-        remote.createBranch("parent", Map.of("parent", "1"));
-        remote.createBranch("child", "parent", Map.of("child", "1"));
-        queue.submitRef("c1", "child");
-        queue.submitRef("p1", "parent");
+    void explainsHowToLandParentThatIsSubmittedAfterItsChildDuringUpgrade(@TempDir Path directory) throws IOException {
+        TestQueue oldQueue = new TestQueue(directory, RulesVersion.V3);
+        oldQueue.remote.createBranch("parent", Map.of("parent", "1"));
+        oldQueue.remote.createBranch("child", "parent", Map.of("child", "1"));
+        oldQueue.submitRef("c1", "child");
+        oldQueue.submitRef("p1", "parent");
 
-        assertThat(((Verdict.Failed) queue.getVerdict("p1")).message())
+        assertThat(((Verdict.Failed) oldQueue.getVerdict("p1")).message())
                 .contains("part of pending change c1 (branch child), which was submitted first")
                 .endsWith("cancel c1, then submit parent before child, both with new ids");
 
-        queue.executeCommand(new Command.CancelChange(new ChangeId("c1"), "mei", false));
-        queue.submitRef("p2", "parent");
-        queue.submitRef("c2", "child");
-        assertThat(queue.landChange("p2")).containsExactly("parent");
-        assertThat(queue.landChange("c2")).containsExactly("child");
-    }
-
-    /** An open bug: see journal/bug-k37-contained-branch-fails.md. */
-    @Test
-    void containedBranchOutlivesChangeThatDoesNotLand() throws IOException {
-        remote.createBranch("parent", Map.of("parent", "1"));
-        ChangeId child =
-                queue.submitNewBranch("child", "parent", Map.of("child", "1")).getId();
-        queue.submitRef("parent", "parent");
-
-        queue.executeCommand(new Command.CancelChange(child, "mei", false));
-
-        assertThatThrownBy(() -> assertThat(queue.findFinalChange(new ChangeId("parent")))
-                        .isNull())
-                .as("expected to fail")
-                .isInstanceOf(AssertionError.class);
+        oldQueue.executeCommand(new Command.CancelChange(new ChangeId("c1"), "mei", false));
+        oldQueue.submitRef("p2", "parent");
+        oldQueue.submitRef("c2", "child");
+        assertThat(oldQueue.landChange("p2")).containsExactly("parent");
+        assertThat(oldQueue.landChange("c2")).containsExactly("child");
     }
 
     @Test

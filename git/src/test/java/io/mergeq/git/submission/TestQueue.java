@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -161,6 +162,11 @@ final class TestQueue implements SubmissionQueue {
         return remote.getRemoteGit()
                 .runCommand("diff-tree", "-r", "-z", "--name-only", "main^", "main")
                 .splitFields();
+    }
+
+    @Override
+    public Set<ChangeId> listRewriteConflicts() {
+        return Set.of();
     }
 
     @Override

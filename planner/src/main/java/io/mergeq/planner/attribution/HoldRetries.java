@@ -167,7 +167,7 @@ final class HoldRetries implements Monitor {
             case PREREQUISITE_HELD -> attribution.getMainlineFault() != null ? retryAtMs : Long.MAX_VALUE;
             case MAINLINE_REWRITTEN, MAINLINE_UNVERIFIED -> isAwaitingPushCheck() ? Long.MAX_VALUE : retryAtMs;
             case REWRITE_CONFLICT -> history.heldAtMs() + AttributionCommand.RetryHeldChange.REWRITE_CONFLICT_DELAY_MS;
-            case SUSPECTED, PARENT_HELD, GRAPH_EXTENDED -> Long.MAX_VALUE;
+            case SUSPECTED, PARENT_HELD, GRAPH_EXTENDED, CONTAINED -> Long.MAX_VALUE;
         };
     }
 

@@ -1,0 +1,48 @@
+package io.mergeq.core.queue;
+
+import io.mergeq.core.QueueState;
+import io.mergeq.core.mainline.HoldReason;
+import java.util.List;
+
+/**
+ * Holds a change whose commits are all in earlier changes, its <i>containers</i>, so that no build applies those commits twice. It
+ * fails as empty if one of them lands, and enters the queue if none does.
+ */
+record ContainedChanges(QueueState state, VerdictManager verdicts) {
+    void holdChange(PendingChange change, List<ChangeId> containers) {
+        verdicts.getHolds().holdChange(change, HoldReason.CONTAINED);
+        change.holdHistory = change.getHoldHistory().withAwaitedChanges(containers);
+    }
+
+    /** Fails or releases the changes of which the change of {@code outcome} is a container. */
+    void applyOutcome(ChangeOutcome outcome) {
+        ChangeId container = outcome.spec().id();
+        List<PendingChange> changes = state.mainline.heldChanges.values().stream()
+                .filter(change -> change.holdReason == HoldReason.CONTAINED
+                        && change.getHoldHistory().awaitedChanges().contains(container))
+                // The failure of an earlier change would release a later one that it contains, or fail its stack child.
+                .sorted(outcome.isLanded() ? PendingChange.ACCEPTANCE_ORDER.reversed() : PendingChange.ACCEPTANCE_ORDER)
+                .toList();
+        if (outcome.isLanded()) {
+            String message = "empty diff: the branch has landed as part of change " + container;
+            for (PendingChange change : changes) {
+                verdicts.resolveChange(change, new Verdict.Failed(FailureReason.EMPTY_DIFF, message, null, null, null));
+            }
+        } else {
+            changes.forEach(this::releaseIfUncontained);
+        }
+    }
+
+    private void releaseIfUncontained(PendingChange change) {
+        if (change.getHoldHistory().awaitedChanges().stream().anyMatch(id -> state.findUndecidedChange(id) != null)) {
+            return;
+        }
+        change.holdHistory = change.getHoldHistory().withAwaitedChanges(List.of());
+        HoldManager holds = verdicts.getHolds();
+        if (holds.hasHeldParent(change)) {
+            holds.holdChange(change, HoldReason.PARENT_HELD);
+        } else {
+            holds.releaseChanges(change::equals);
+        }
+    }
+}

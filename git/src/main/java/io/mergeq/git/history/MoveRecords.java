@@ -1,0 +1,121 @@
+package io.mergeq.git.history;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.git.CommitWriter;
+import io.mergeq.git.GitException;
+import io.mergeq.git.GitResult;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.SquashedMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The facts about moves of the mainline that its history does not show. They are refs on the remote, so a restore does not lose
+ * them. Each is a commit without files or parents, whose message has one line of ids per commit, so it keeps no removed content.
+ */
+public record MoveRecords(Mirror mirror) {
+    private static final String REMOVED_PREFIX = "refs/mergeq/removed/";
+    private static final String UNSEEN_PREFIX = "refs/mergeq/unseen/";
+
+    /** A record has the newest commits of its move. */
+    private static final int MAX_COMMIT_COUNT = 10_000;
+
+    private static final Duration PUSH_TIMEOUT = Duration.ofMinutes(2);
+
+    /** A commit that a force-push removed. {@code change} and {@code listedCommits} come from the trailers of a landing. */
+    public record RemovedCommit(String id, @Nullable ChangeId change, List<String> listedCommits) {}
+
+    /** Records the commits that the move from {@code oldCommit} to the fetched {@code tip} removes, if any. */
+    public void recordRemovedCommits(String oldCommit, String tip) throws GitException {
+        List<String> lines = new ArrayList<>();
+        if (mirror.tryFetchCommits(List.of(oldCommit))) {
+            String range = tip + ".." + oldCommit;
+            List<String> fields = mirror.getGit()
+                    .runCommand("log", "-z", "--max-count=" + MAX_COMMIT_COUNT, "--format=%H%x00%B", range)
+                    .splitFields();
+            Lists.partition(fields, 2).forEach(row -> lines.add(formatLine(row.get(0), row.get(1))));
+        } else {
+            lines.add(oldCommit);
+        }
+        pushRecord(REMOVED_PREFIX, "Commits that a force-push removed", lines, tip);
+    }
+
+    /** Records the commits that the fetched {@code tip} has gained since {@code oldCommit}, the tip in a restored state. */
+    public void recordUnseenCommits(String oldCommit, String tip) throws GitException {
+        String range = mirror.tryFetchCommits(List.of(oldCommit)) ? oldCommit + ".." + tip : tip;
+        List<String> lines = mirror.getGit()
+                .runCommand("rev-list", "--max-count=" + MAX_COMMIT_COUNT, range)
+                .output()
+                .lines()
+                .toList();
+        pushRecord(UNSEEN_PREFIX, "Commits that a restored queue has not seen arrive", lines, tip);
+    }
+
+    public List<RemovedCommit> readRemovedCommits() throws GitException {
+        return readLines(REMOVED_PREFIX).stream().map(MoveRecords::parseLine).toList();
+    }
+
+    /** Returns the commits that reached the mainline in a period of which a restore or a recovery has lost the requests. */
+    public Set<String> readUnseenCommits() throws GitException {
+        return Set.copyOf(readLines(UNSEEN_PREFIX));
+    }
+
+    private static String formatLine(String commit, String message) {
+        ChangeId change = SquashedMessage.findChangeId(message);
+        return change == null
+                ? commit
+                : SquashedMessage.findListedCommits(message).stream()
+                        .map(id -> " " + id)
+                        .collect(Collectors.joining("", commit + " " + change, ""));
+    }
+
+    private static RemovedCommit parseLine(String line) {
+        List<String> fields = Splitter.on(' ').splitToList(line);
+        return fields.size() == 1
+                ? new RemovedCommit(line, null, List.of())
+                : new RemovedCommit(fields.get(0), new ChangeId(fields.get(1)), fields.subList(2, fields.size()));
+    }
+
+    /** The record depends only on the move, so a repeated or concurrent push adds no second one. */
+    private void pushRecord(String prefix, String subject, List<String> lines, String tip) throws GitException {
+        if (lines.isEmpty()) {
+            return;
+        }
+        long timeS = Long.parseLong(
+                mirror.getGit().runCommand("log", "-1", "--format=%ct", tip).getFirstLine());
+        CommitWriter writer = new CommitWriter(mirror);
+        String commit = writer.writeInternalCommit(
+                writer.writeEmptyTree(), List.of(), timeS, subject + "\n\n" + String.join("\n", lines) + "\n");
+        String ref = prefix + commit;
+        GitResult push = mirror.pushRefs(List.of(commit + ":" + ref), PUSH_TIMEOUT);
+        if (push.exitStatus() != 0 && !mirror.listRemoteRefs(prefix).contains(ref)) {
+            throw new GitException("the queue follows the mainline only after a push of " + ref + ", which failed: "
+                    + push.errorOutput().strip() + " " + push.output().strip());
+        }
+    }
+
+    private List<String> readLines(String prefix) throws GitException {
+        List<String> records = Pattern.compile("([0-9a-f]{40})\\t" + prefix + "\\1")
+                .matcher(mirror.listRemoteRefs(prefix))
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+        if (records.isEmpty()) {
+            return List.of();
+        }
+        mirror.fetchCommits(records);
+        return mirror.getGit()
+                .runWithInput(String.join("\n", records) + "\n", "log", "--no-walk", "--format=%b", "--stdin")
+                .output()
+                .lines()
+                .filter(line -> !line.isEmpty())
+                .toList();
+    }
+}
