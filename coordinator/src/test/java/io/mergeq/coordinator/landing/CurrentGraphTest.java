@@ -53,7 +53,7 @@ class CurrentGraphTest {
     }
 
     @Test
-    void rebuildsAnEditThatAChainOfConcurrentLinksReaches() throws IOException {
+    void buildsAChainOfConcurrentLinksWithAnEditThatItReaches() throws IOException {
         BranchFixture branches = new BranchFixture(queue);
         submitLink(branches, "first", "x/config", "../y/config");
         submitLink(branches, "second", "y/config", "../z/config");
@@ -61,8 +61,12 @@ class CurrentGraphTest {
         branches.submitNewBranch("edit", "main", Map.of("z/config", "edited"));
         branches.buildAndLand("second", "edit");
 
-        queue.assertLanded("first", "second");
-        assertThat(queue.getChange("edit").getSpec().affectsTarget("x")).isTrue();
+        // Only the commit of the second link shows that x reads the edited file.
+        queue.assertLanded("first");
+        assertThat(queue.getChange("second").getSpec().affectsTarget("x")).isTrue();
+        branches.buildAndLand("edit", "second");
+        queue.assertLanded("first", "edit", "second");
+        queue.assertLandedAsBuilt("second");
     }
 
     @ParameterizedTest
@@ -102,6 +106,35 @@ class CurrentGraphTest {
 
         queue.assertLanded("use");
         queue.assertFailed("delete", FailureReason.INVALID_TARGET_GRAPH, "'y' is not the name of a target");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"landing", "direct push", "absent"})
+    void rebuildsAChangeThatGainsADependencyOnlyAfterAnother(String dependency) throws IOException {
+        queue.targetCommand =
+                Optional.of("if [ -e x/uses ] && [ -e y/package ]; then edge=', dependencies: [y]'; else edge=; fi;"
+                        + " sed \"s|\\[x/]|&$edge|\" .mergeq/targets.yaml");
+        queue.replaceLeader();
+        BranchFixture branches = new BranchFixture(queue);
+        if (dependency.equals("landing")) {
+            branches.submitNewBranch("import", "main", Map.of("y/package", "1"));
+        }
+        branches.submitNewBranch("caller", "main", Map.of("x/uses", "y"));
+        queue.runBuilds("caller");
+        switch (dependency) {
+            case "landing" -> queue.runBuilds("import");
+            case "direct push" -> queue.remote.pushToMainline(Map.of("y/package", "1"));
+            default -> {}
+        }
+
+        queue.runLander();
+
+        if (dependency.equals("absent")) {
+            queue.assertLanded("caller");
+        } else {
+            assertThat(queue.remote.listLandedChangeIds()).doesNotContain("caller");
+            assertThat(queue.getChange("caller").getSpec().affectsAllTargets()).isTrue();
+        }
     }
 
     private void submitLink(BranchFixture branches, String id, String path, String destination) throws IOException {

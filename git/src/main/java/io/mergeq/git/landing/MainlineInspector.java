@@ -17,6 +17,7 @@ import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.history.LandedCommits;
 import io.mergeq.git.submission.AcceptedBranch;
 import io.mergeq.git.targets.DiffAnalysis;
+import io.mergeq.git.targets.GraphEdit;
 import io.mergeq.git.targets.MainlineGraph;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.targets.TargetImpact;
@@ -61,7 +62,8 @@ public final class MainlineInspector {
 
     /**
      * Returns how many leading {@code commits} on {@code tip} affect only the targets of their element of {@code changes}. Those
-     * targets come from the graph at submission, which other landings or another target command may have changed since.
+     * targets come from the graph at submission, which other landings or another target command may have changed since. A commit may
+     * also add only the inputs that its submission found, because its builds may have lacked the changes of any other.
      */
     public int countCoveredCommits(String tip, List<String> commits, List<Submission> changes) throws GitException {
         if (changes.stream()
@@ -71,8 +73,12 @@ public final class MainlineInspector {
         }
         List<Set<String>> paths = ModifiedPaths.readPaths(mirror.getGit(), tip, commits);
         MainlineGraph graph = analyzer.loadMainlineGraph(tip, commits.get(commits.size() - 1));
+        Set<String> extendedTargets = GraphEdit.findUnlistedInputs(
+                graph.getNewInputs(),
+                Lists.transform(changes.subList(0, commits.size()), MainlineInspector::getGraphEdit));
         int count = 0;
-        while (count < commits.size() && isCovered(changes.get(count), commits.get(count), paths.get(count), graph)) {
+        while (count < commits.size()
+                && isCovered(changes.get(count), commits.get(count), paths.get(count), graph, extendedTargets)) {
             count++;
         }
         return count;
@@ -108,13 +114,24 @@ public final class MainlineInspector {
         return Map.of();
     }
 
-    private boolean isCovered(Submission change, String commit, Set<String> paths, MainlineGraph graph) {
-        return change.spec().affectsAllTargets()
+    /** {@code extendedTargets} have gained an input in {@code graph} that no submission found. */
+    private boolean isCovered(
+            Submission change, String commit, Set<String> paths, MainlineGraph graph, Set<String> extendedTargets) {
+        if (change.spec().affectsAllTargets()
                 || paths.isEmpty()
                 || (GitChange.fromPayload(change.payload()).pathDigest().equals(ModifiedPaths.computeDigest(paths))
-                        && graph.coversPaths(change.spec(), paths))
-                || computeMainlineImpact(analyzer.analyzeDiff(commit + "^", commit), List.of()).targets().stream()
-                        .allMatch(change.spec()::listsTarget);
+                        && graph.coversPaths(change.spec(), paths)
+                        && extendedTargets.stream().noneMatch(change.spec()::listsTarget))) {
+            return true;
+        }
+        TargetImpact impact = computeMainlineImpact(analyzer.analyzeDiff(commit + "^", commit), List.of());
+        return impact.targets().stream().allMatch(change.spec()::listsTarget)
+                && GraphEdit.findUnlistedInputs(impact.edit().newInputs(), List.of(getGraphEdit(change)))
+                        .isEmpty();
+    }
+
+    private static GraphEdit getGraphEdit(Submission change) {
+        return AcceptedBranch.fromSubmission(change).analysis().graphEdit();
     }
 
     /**

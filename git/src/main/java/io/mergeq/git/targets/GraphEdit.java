@@ -1,6 +1,8 @@
 package io.mergeq.git.targets;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,18 @@ public record GraphEdit(
 
     public GraphEdit(List<String> editedTargets, List<Target> newInputs, boolean unknown) {
         this(editedTargets, newInputs, unknown, null);
+    }
+
+    /** Returns the names of the {@code inputs} that have a path or a dependency which none of {@code edits} adds. */
+    public static Set<String> findUnlistedInputs(List<Target> inputs, List<GraphEdit> edits) {
+        TargetGraph listed = new TargetGraph(
+                edits.stream().flatMap(edit -> edit.newInputs.stream()).toList());
+        return inputs.stream()
+                .filter(target -> !listed.getDependencies(target.name()).containsAll(target.dependencies())
+                        || target.paths().stream()
+                                .anyMatch(path -> !listed.findOwners(path).contains(target.name())))
+                .map(Target::name)
+                .collect(Collectors.toSet());
     }
 
     public boolean addsDependency() {
