@@ -33,7 +33,7 @@ public record SquashedMessage(String author, String text) {
     public static final String SIZE_ERROR = "has more than 2 MiB of commit messages; shorten them";
 
     /** Each id has its own line, because hooks may limit the length of a line. */
-    private static final String COMMIT_PREFIX = "Mergeq-Commit: ";
+    public static final String COMMIT_PREFIX = "Mergeq-Commit: ";
 
     private static final Pattern COMMIT_TRAILER = Pattern.compile("(?m)^" + COMMIT_PREFIX + "([0-9a-f]{40})$");
 

@@ -115,8 +115,15 @@ public final class TreeMerger {
         // Git 2.39 has no --merge-base. A commit of the tree whose parents are the bases has the same effect.
         String treeCommit =
                 new CommitWriter(mirror).writeInternalCommit(tree, ancestors, ChangeApplier.TRIAL_TIME_S, "");
-        List<String> arguments =
-                List.of("merge-tree", "--write-tree", "-z", "--name-only", "--messages", treeCommit, commit);
+        List<String> arguments = List.of(
+                "merge-tree",
+                "--write-tree",
+                "-z",
+                "--name-only",
+                "--messages",
+                "--allow-unrelated-histories",
+                treeCommit,
+                commit);
         GitResult result = mirror.getGit().runUnchecked("", arguments);
         if (hasMergeOutput(result)) {
             MergeAttributes attributes = MergeAttributes.findAttributes(mirror, tree, listMessagePaths(result));

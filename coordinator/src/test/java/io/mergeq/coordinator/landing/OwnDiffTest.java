@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Payload;
+import io.mergeq.git.Git;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.submission.InvalidBranchException;
 import io.mergeq.git.testing.TestRemote;
@@ -164,6 +165,37 @@ class OwnDiffTest {
         history.pushCommit("main", "main", Map.of("x/settings", text.replace("key 7", "later")));
 
         assertOnlyChildLands("second");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, true"})
+    void recognizesLandedCommitsOfImportedHistory(boolean oldRelease, boolean deletesFile) throws IOException {
+        Git git = history.remote.getCloneGit();
+        git.runCommand("switch", "--orphan", "imported");
+        history.remote.writeFiles(Map.of("x/code", "1", "x/unsafe", "2"));
+        history.remote.commitAndPush("upstream", "Upstream");
+        history.pushMerge("import", "main", "upstream", "--allow-unrelated-histories");
+        history.branches.submitBranch("import");
+        if (oldRelease) {
+            history.landAsOldRelease("import");
+        } else {
+            history.landBranch("import");
+        }
+        history.landNewBranch("edit", "main", deletesFile ? Map.of("x/unsafe", "") : Map.of("y/other", "1"));
+        history.pushCommit("upstream", "upstream", Map.of("x/new", "3"));
+        String merge = history.pushMerge("update", "main", "upstream", "--allow-unrelated-histories");
+
+        if (deletesFile) {
+            assertThatThrownBy(() -> history.branches.submitBranch("update"))
+                    .hasMessageContainingAll(merge, "x/unsafe");
+        } else {
+            assertThat(history.landBranch("update")).isEqualTo(Map.of("x/new", "3"));
+            assertThat(history.remote
+                            .getRemoteGit()
+                            .runCommand("log", "-1", "--format=%B", "main")
+                            .output())
+                    .doesNotContain("Upstream");
+        }
     }
 
     @Test

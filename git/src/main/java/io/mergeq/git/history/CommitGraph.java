@@ -196,6 +196,7 @@ public final class CommitGraph {
         String input = String.join("\n", tips) + "\n^" + mainline + "\n";
         Map<String, Boolean> reachesMainlineById = new HashMap<>();
         Set<String> boundary = new LinkedHashSet<>();
+        List<String> roots = new ArrayList<>();
         for (String line : git.runWithInput(input, "rev-list", "--parents", "--topo-order", "--reverse", "--stdin")
                 .output()
                 .lines()
@@ -203,11 +204,17 @@ public final class CommitGraph {
             List<String> ids = ID_SPLITTER.splitToList(line);
             List<String> parents = ids.subList(1, ids.size());
             parents.stream().filter(id -> !reachesMainlineById.containsKey(id)).forEachOrdered(boundary::add);
+            if (parents.isEmpty()) {
+                roots.add(ids.get(0));
+            }
             reachesMainlineById.put(
                     ids.get(0), parents.stream().anyMatch(id -> reachesMainlineById.getOrDefault(id, true)));
         }
         if (!tips.stream().allMatch(id -> reachesMainlineById.getOrDefault(id, true))) {
             return Optional.empty();
+        }
+        if (!roots.isEmpty()) {
+            boundary.addAll(findCommitsBeforeImports(git, mainline, roots));
         }
         if (boundary.size() < 2) {
             return Optional.of(boundary.stream().findFirst().orElse(mainline));
@@ -215,6 +222,33 @@ public final class CommitGraph {
         List<String> arguments = new ArrayList<>(List.of("merge-base", "--octopus"));
         arguments.addAll(boundary);
         return git.runUnchecked("", arguments).output().lines().findFirst();
+    }
+
+    /**
+     * An imported history never left the mainline, so any landing may hold its {@code roots}. Returns the first parents of the
+     * landings that list one of them or, as in release 0.4, have its author time. That avoids reading every message.
+     */
+    private static List<String> findCommitsBeforeImports(Git git, String mainline, List<String> roots)
+            throws GitException {
+        Set<String> authorTimes = Set.copyOf(
+                git.runWithInput(String.join("\n", roots) + "\n", "log", "--no-walk", "--format=%at", "--stdin")
+                        .output()
+                        .lines()
+                        .toList());
+        return Stream.concat(
+                        searchMessages(git, mainline, Lists.transform(roots, id -> SquashedMessage.COMMIT_PREFIX + id)),
+                        searchMessages(git, mainline, List.of(SquashedMessage.CHANGE_ID_PREFIX))
+                                .filter(fields -> authorTimes.contains(fields.get(0))))
+                .flatMap(fields -> fields.stream().skip(1).limit(1))
+                .toList();
+    }
+
+    /** Returns the author time and the parents of each commit of {@code mainline} whose message has one of {@code texts}. */
+    private static Stream<List<String>> searchMessages(Git git, String mainline, List<String> texts)
+            throws GitException {
+        List<String> arguments = new ArrayList<>(List.of("log", "--format=%at %P", "--fixed-strings", mainline));
+        texts.forEach(text -> arguments.add("--grep=" + text));
+        return git.runUnchecked("", arguments).requireSuccess().output().lines().map(ID_SPLITTER::splitToList);
     }
 
     private static Commit parseCommit(List<String> row) {
