@@ -2,7 +2,7 @@
 
 The [account of landed content](landed-content.md) listed two cases as undecidable, and a model reproduced both. A commit is pushed directly, a
 force-push removes it, perhaps for a secret, and a branch that started from it lands it again. The child of a removed squashed parent did the
-same if a restore had lost the parent's record. A third case showed during the fix: a restored change landed again after a force-push had removed its landing.
+same if a restore had lost the parent's record. A model, as tester, found a third case: a restored change landed again after a force-push had removed its landing.
 
 **Cause.** The only evidence of a removal was the queue's history of landed changes. It has no direct pushes, and a restore truncates it.
 

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ class RandomHistoryTest {
     private final ModelRepository repository;
     private final ContentOracle oracle;
     private final ProvenanceOracle provenance;
+    private final Set<String> pushedCommits = new HashSet<>();
     private final Set<Event> events = EnumSet.noneOf(Event.class);
     private final List<Commit> heads = new ArrayList<>();
     private final Map<String, Submitted> changes = new LinkedHashMap<>();
@@ -246,6 +248,7 @@ class RandomHistoryTest {
     private void pushCommit(Commit commit) throws IOException {
         oracle.recordStep(commit, Set.of());
         provenance.recordPush(commit);
+        pushedCommits.add(commit.id());
         moveMainline(commit);
     }
 
@@ -329,6 +332,9 @@ class RandomHistoryTest {
                         Sets.difference(landing.ancestors(), tip.ancestors()),
                         change.mainline().ancestors()))
                 .as("commits that a force-push removed")
+                .isEmpty();
+        assertThat(Sets.intersection(change.ownCommits(), pushedCommits))
+                .as("direct pushes that a force-push removed")
                 .isEmpty();
         oracle.recordStep(landing, change.ownCommits());
         provenance.recordLanding(landing, change.head());
