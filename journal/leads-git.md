@@ -6,6 +6,7 @@
 | A conflict in a file named `\r` ends as `builds_lost` | Fixed. `git log --stdin` strips the character and refuses the empty path, so the search for the conflict's other side omits such names | `OwnDiffTest.reportsConflictInFileNamedCarriageReturn` |
 | One push adds a pending change's first commit and its revert, so the change lands a tree that was not built | Fixed: a move invalidates the targets of each change one of whose commits it adds or removes | `RevertedContentTest.buildsChangeAgainIfOnePushAddsAndRevertsItsFirstCommit` |
 | The search for reverts merges every pair of landings of one binary file | Fixed: object ids are compared first, as lines are | `LineChangesTest` |
+| With workers of 0.5 and a leader of 0.4, a dependent is built without restored content | [Fixed](bug-ops-rolling-upgrade-lands-untested-tree.md) | `LegacyRestorerTest` |
 | Git 2.39 aborts a merge at submission | No bug: only that change fails, as `merge_conflict` | `OwnDiffTest.failsOnlyChangeWhoseMergeCrashesGit` |
 | A scissors line hides the trailers | Already fixed: the line is quoted | `ChangeApplierTest` |
 | A huge message kills each coordinator in turn | Already fixed: git's output for a branch is limited to 2 MiB | `OwnDiffTest.refusesOversizedMessageAndBuildsNoneThatWasAccepted` |

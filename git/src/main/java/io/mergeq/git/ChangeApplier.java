@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies changes to a mainline commit without a working tree. Builds and landings both get their commits here. */
 public final class ChangeApplier {
@@ -60,8 +61,18 @@ public final class ChangeApplier {
     /** Like {@link #applyChanges}, for commits that are in the mirror. Checking that would walk a whole tree. */
     public ApplyResult applyFetchedChanges(
             String mainlineCommit, List<BuildRequest.TreeChange> changes, long commitTimeS) throws GitException {
+        return applyFetchedChanges(mainlineCommit, changes, commitTimeS, null);
+    }
+
+    /** Like {@link #applyFetchedChanges(String, List, long)}. A build passes a {@code restorer}, because its leader may be older. */
+    public ApplyResult applyFetchedChanges(
+            String mainlineCommit,
+            List<BuildRequest.TreeChange> changes,
+            long commitTimeS,
+            @Nullable LegacyRestorer restorer)
+            throws GitException {
         try (DisjointMerger disjointMerger = new DisjointMerger(mirror)) {
-            ApplyResult result = mergeChanges(mainlineCommit, changes, commitTimeS, disjointMerger);
+            ApplyResult result = mergeChanges(mainlineCommit, changes, commitTimeS, disjointMerger, restorer);
             disjointMerger.awaitWrites();
             return result;
         }
@@ -71,7 +82,8 @@ public final class ChangeApplier {
             String mainlineCommit,
             List<BuildRequest.TreeChange> changes,
             long commitTimeS,
-            DisjointMerger disjointMerger)
+            DisjointMerger disjointMerger,
+            @Nullable LegacyRestorer restorer)
             throws GitException {
         String tip = mainlineCommit;
         String tree = mirror.readTreeId(tip);
@@ -82,6 +94,12 @@ public final class ChangeApplier {
             ChangeSources.Source source = sources.takeSource();
             ChangeId id = source.id();
             GitChange change = source.change();
+            GitChangeProto.GitChange payload =
+                    GitChange.parsePayload(changes.get(index).payload());
+            if (restorer != null && LegacyRestorer.namesLandedCommits(payload)) {
+                disjointMerger.awaitWrites();
+                tree = restorer.restoreBases(payload, index == changes.size() - 1, mainlineCommit, tip);
+            }
             TreeMerger.Merge merge = mergeSource(tree, mainlineCommit, source, disjointMerger);
             if (!merge.clean()) {
                 String conflict =

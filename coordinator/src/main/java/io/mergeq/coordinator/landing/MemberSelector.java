@@ -11,6 +11,7 @@ import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;
+import io.mergeq.git.LegacyRestorer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,8 +21,6 @@ import java.util.stream.Stream;
 
 /** Creates the commits of an intent, and keeps out of it each change whose commit is not what its builds tested. */
 record MemberSelector(LandingQueue queue, LandingRepository repository) {
-    static final String RESTORATION_MESSAGE = "the tree includes reverted commits of the branch";
-
     /** Returns a prefix of {@code changes}. If that is empty, it has failed a change or requested new builds of one. */
     List<LandingIntent.Member> selectMembers(String tip, List<Submission> changes, long commitTimeS)
             throws GitException {
@@ -116,12 +115,12 @@ record MemberSelector(LandingQueue queue, LandingRepository repository) {
                 .anyMatch(change -> parent.equals(change.getSpec().parent())));
     }
 
-    /** Releases 0.3 and 0.4 added reverted commits to the tree of such a build, so it tested content that does not land. */
+    /** Such a build had reverted commits in its tree for release 0.3 or 0.4, so it tested content that does not land. */
     private boolean hasPassedWithRestoration(ChangeId id) {
         return queue.readState((view, submissions) -> Stream.ofNullable(view.findPendingChange(id))
                 .flatMap(change -> change.getConclusiveBuilds().stream())
                 .filter(Build::isEligibleForLanding)
                 .flatMap(build -> Stream.ofNullable(build.getRecord().completion()))
-                .anyMatch(completion -> completion.report().message().equals(RESTORATION_MESSAGE)));
+                .anyMatch(completion -> completion.report().message().equals(LegacyRestorer.RESTORATION_MESSAGE)));
     }
 }

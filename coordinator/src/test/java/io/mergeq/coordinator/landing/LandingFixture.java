@@ -34,6 +34,7 @@ import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitChange;
+import io.mergeq.git.LegacyRestorer;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
@@ -361,6 +362,6 @@ final class LandingFixture implements LandingQueue {
                 workerMirror.getGit().runUnchecked("", arguments).exitStatus() == 0
                         ? BuildResult.FAILED
                         : BuildResult.PASSED);
-        return hasOldWorker ? new BuildReport(report.result(), List.of(), MemberSelector.RESTORATION_MESSAGE) : report;
+        return hasOldWorker ? new BuildReport(report.result(), List.of(), LegacyRestorer.RESTORATION_MESSAGE) : report;
     }
 }

@@ -13,6 +13,7 @@ import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
+import io.mergeq.git.LegacyRestorer;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.landing.JobFile;
@@ -136,12 +137,13 @@ final class BuildRunner {
                             : BuildResult.CANCELLED,
                     "cannot fetch from the repository: " + fetchError.get());
         }
+        LegacyRestorer restorer = new LegacyRestorer(mirror);
         Optional<ApplyResult> merge = workspace.runStep(
                 threads,
                 control,
                 () -> new ChangeApplier(mirror)
                         .applyFetchedChanges(
-                                mainlineCommit, request.changes(), Instant.now().getEpochSecond()));
+                                mainlineCommit, request.changes(), Instant.now().getEpochSecond(), restorer));
         if (merge.isEmpty()) {
             return createStopReport(control);
         }
@@ -156,7 +158,8 @@ final class BuildRunner {
         }
         BuildReport report = buildCommit(request, workspace, applied, control, log);
         // A named target would attribute the failure to the head, although a diverged dependency may have broken it.
-        return diverged.isEmpty() ? report : createReport(report.result(), report.message());
+        return restorer.amendReport(
+                request, diverged.isEmpty() ? report : createReport(report.result(), report.message()));
     }
 
     private BuildReport buildCommit(
