@@ -79,8 +79,7 @@ public record Credentials(
 
     static Credentials read(YamlSection section) {
         Path usersFile = section.requirePath("users_file");
-        ReloadingFile<Map<String, Long>> revocations =
-                new ReloadingFile<>(RevocationsFile.getPath(usersFile), RevocationsFile::load);
+        ReloadingFile<Map<String, Long>> revocations = RevocationsFile.watchFile(RevocationsFile.getPath(usersFile));
         return new Credentials(
                 PeerTokens.read(section),
                 section.findValue("worker_token_sha256", TokenHash::parse),

@@ -2,10 +2,12 @@ package io.mergeq.config;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 
 /** The optional file that maps a worker's name to the time up to which its tokens are revoked. */
@@ -20,7 +22,21 @@ public final class RevocationsFile {
     }
 
     public static Map<String, Long> load(Path file) {
-        return loadEntries(file).stream()
+        return convertEntries(loadEntries(file));
+    }
+
+    /** Returns the current content of {@code file}. Once it has had an entry, its absence is an error. */
+    static ReloadingFile<Map<String, Long>> watchFile(Path file) {
+        AtomicBoolean isRequired = new AtomicBoolean();
+        return new ReloadingFile<>(file, path -> {
+            Map<String, Long> timesMs = isRequired.get() ? convertEntries(readEntries(path)) : load(path);
+            isRequired.set(!timesMs.isEmpty());
+            return timesMs;
+        });
+    }
+
+    private static Map<String, Long> convertEntries(List<Map.Entry<String, Long>> entries) {
+        return entries.stream()
                 .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
     }
 
@@ -38,10 +54,12 @@ public final class RevocationsFile {
     }
 
     private static List<Map.Entry<String, Long>> loadEntries(Path file) {
-        return Files.notExists(file)
-                ? List.of()
-                : YamlSection.readFile(
-                        file, FORMAT, section -> section.requireSections("workers", RevocationsFile::readEntry));
+        return Files.notExists(file, LinkOption.NOFOLLOW_LINKS) ? List.of() : readEntries(file);
+    }
+
+    private static List<Map.Entry<String, Long>> readEntries(Path file) {
+        return YamlSection.readFile(
+                file, FORMAT, section -> section.requireSections("workers", RevocationsFile::readEntry));
     }
 
     private static YamlDocument toYaml(List<Map.Entry<String, Long>> entries) {
