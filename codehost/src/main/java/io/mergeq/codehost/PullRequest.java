@@ -77,6 +77,7 @@ public record PullRequest(
      * What the host recorded about the head branch. Times are positive, and order the events of all pull requests.
      *
      * @param rewriteTime the latest event at which the branch may have lost commits, such as a force-push; 0 if none
+     * @param recordedRewriteTime like {@code rewriteTime}, without the events that only delete the record of earlier pushes
      * @param startTime after this, every such event is on record, and there is none; at least {@code rewriteTime}
      * @param endTime when the pull request was closed, which ends the record; {@link Long#MAX_VALUE} while it is open, and 0 while the record lacks the latest push
      * @param commitsByTime the commits at which the branch is known to have been; it may omit any
@@ -84,12 +85,13 @@ public record PullRequest(
      */
     public record HeadHistory(
             long rewriteTime,
+            long recordedRewriteTime,
             long startTime,
             long endTime,
             NavigableMap<Long, String> commitsByTime,
             Set<String> pushedCommits) {
         public HeadHistory(long rewriteTime, long startTime, long endTime, NavigableMap<Long, String> commitsByTime) {
-            this(rewriteTime, startTime, endTime, commitsByTime, Set.of());
+            this(rewriteTime, rewriteTime, startTime, endTime, commitsByTime, Set.of());
         }
 
         public HeadHistory(long rewriteTime, long startTime, long endTime) {

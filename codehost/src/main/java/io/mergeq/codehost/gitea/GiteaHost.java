@@ -191,11 +191,17 @@ public final class GiteaHost implements CodeHost {
     public boolean markMerged(PullRequest pullRequest, String landedCommit) {
         String path = "/pulls/" + pullRequest.number();
         // Gitea ignores head_commit_id in a manual merge, so the head is compared as late as possible.
-        if (!api.repository.getJson(path).at("/head/sha").asText().equals(pullRequest.headCommit())) {
+        JsonNode pull = api.repository.getJson(path);
+        if (!pull.at("/head/sha").asText().equals(pullRequest.headCommit())) {
             return false;
         }
-        api.repository.sendJson(
-                "POST", path + "/merge", Map.of("Do", "manually-merged", "MergeCommitID", landedCommit));
+        if (pull.at("/base/ref").equals(pull.at("/base/repo/default_branch"))) {
+            api.repository.sendJson(
+                    "POST", path + "/merge", Map.of("Do", "manually-merged", "MergeCommitID", landedCommit));
+        } else {
+            // Gitea refuses a commit that the base lacks, and also a new base that already has the head.
+            api.repository.sendJson("PATCH", path, Map.of("state", "closed"));
+        }
         return true;
     }
 

@@ -100,11 +100,13 @@ record GiteaTimeline(List<JsonNode> events) {
      * before {@code botName} does that.
      */
     PullRequest.HeadHistory computeHistory(boolean open, String headCommit, String botName) {
-        long rewriteTime = findLatestTime(Streams.concat(
+        long recordedRewriteTime = findLatestTime(Streams.concat(
                 streamEvents("reopen"),
                 streamEvents("pull_push")
-                        .filter(event -> !event.path("body").asText().contains("\"is_force_push\":false")),
-                streamEvents("change_target_branch")
+                        .filter(event -> !event.path("body").asText().contains("\"is_force_push\":false"))));
+        long rewriteTime = Math.max(
+                recordedRewriteTime,
+                findLatestTime(streamEvents("change_target_branch")
                         .filter(event -> !event.at("/user/login").asText().equals(botName))));
         long closingTime = open ? Long.MAX_VALUE : findLatestTime(streamEvents("close", "merge_pull"));
         long retargetTime = findLatestTime(streamEvents("change_target_branch"));
@@ -123,8 +125,8 @@ record GiteaTimeline(List<JsonNode> events) {
                         .forEach(match -> commitsByTime.put(getTime(event), match.group(1))));
         return new PullRequest.HeadHistory(
                 rewriteTime,
+                recordedRewriteTime,
                 Math.max(rewriteTime, recordTime),
-
                 // Gitea records a push after it has moved the head.
                 headCommit.equals(commitsByTime.get(findLatestTime(streamEvents("pull_push")))) ? closingTime : 0,
                 commitsByTime,

@@ -52,11 +52,11 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue, ApprovalRules appro
             return Optional.of("the label was removed and added again");
         }
         PullRequestOrigin origin = entry.origin();
-        // The approvals of its children were verified with this history.
+        // The approvals of its children were verified with this history. Its deletion refutes none of them.
         if (pullRequest.labelEvent() != null
                 && origin.headHistoryStart() > 0
-                && pullRequest.history().get().rewriteTime() > origin.headHistoryStart()) {
-            return Optional.of("the pull request was force-pushed, reopened or retargeted");
+                && pullRequest.history().get().recordedRewriteTime() > origin.headHistoryStart()) {
+            return Optional.of("the pull request was force-pushed or reopened");
         }
         // If the base change ended before entry was accepted, entry holds commits that its review did not show.
         Optional<QueueEntry> base = Optional.ofNullable(origin.baseChangeId())

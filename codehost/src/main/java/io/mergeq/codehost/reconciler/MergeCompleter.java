@@ -3,6 +3,7 @@ package io.mergeq.codehost.reconciler;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.PullRequest;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -17,7 +18,6 @@ record MergeCompleter(
         StatusReporter reporter,
         OptionalSteps steps) {
     private static final Logger LOGGER = LoggerFactory.getLogger(MergeCompleter.class);
-    private static final int EARLY_ATTEMPT_COUNT = 2;
 
     /** Returns false if the call must be repeated. The final status is written last, and makes later calls do nothing. */
     boolean completeMerge(PullRequest pullRequest, QueueEntry entry, String landedCommit) {
@@ -29,6 +29,10 @@ record MergeCompleter(
                 // This comes first: the host's record of the branch ends with the merge, so later approvals against it
                 // cannot count.
                 retargetChildrenEarly(pullRequest);
+                // After a direct push, it can still target its parent. A refusal leaves it to be closed instead.
+                if (!rules.targetsDefaultBranch(pullRequest)) {
+                    retargetChild(pullRequest.number());
+                }
                 if (!host.markMerged(pullRequest, landedCommit)) {
                     return false;
                 }
@@ -44,18 +48,14 @@ record MergeCompleter(
         return true;
     }
 
-    /** A repeated failure does not delay the parent. {@link #releaseBranch} repeats this, but the children may need new approvals. */
+    /** A lasting failure does not block the parent. {@link #releaseBranch} repeats this, but the children may need new approvals. */
     private void retargetChildrenEarly(PullRequest pullRequest) {
-        for (int attempt = 0; attempt < EARLY_ATTEMPT_COUNT; attempt++) {
-            try {
-                readBranchUsage(pullRequest).childNumbers().forEach(this::retargetChild);
-                return;
-            } catch (CodeHostException e) {
-                LOGGER.warn(
-                        "The children of pull request {} keep their base for now: {}",
-                        pullRequest.number(),
-                        e.getMessage());
-            }
+        List<Long> childNumbers = steps.callLimitedStep(
+                        "the early read of the children of pull request " + pullRequest.number(),
+                        () -> readBranchUsage(pullRequest).childNumbers())
+                .orElse(List.of());
+        for (long number : childNumbers) {
+            steps.callLimitedStep("the early retargeting of pull request " + number, () -> retargetChild(number));
         }
     }
 

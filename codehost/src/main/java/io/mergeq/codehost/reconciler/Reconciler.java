@@ -1,5 +1,6 @@
 package io.mergeq.codehost.reconciler;
 
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.RateLimiter;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.PullRequest;
@@ -31,6 +32,8 @@ final class Reconciler {
         /** Nothing happens until it is labelled. */
         FINISHED
     }
+
+    private static final int MAX_SEARCHED_VERDICT_COUNT = 1_000;
 
     private final CodeHost host;
     private final PullRequestQueue queue;
@@ -74,11 +77,11 @@ final class Reconciler {
             if (!rules.withdrawChange(latest.id(), pullRequest, reason.get())) {
                 return Outcome.INCOMPLETE;
             }
-        } else if (latest != null && pullRequest != null && !latest.isWithdrawn()) {
+        } else if (latest != null && pullRequest != null && !latest.isWithdrawn() && !wasPartOfPendingEntry(latest)) {
             reporter.reportFormerHead(pullRequest, latest);
             recordFinalEntry(latest);
             stacks.recordFinalEntry(latest, pullRequest.headBranch());
-            Optional<Outcome> outcome = publishVerdict(pullRequest, latest);
+            Optional<Outcome> outcome = publishVerdict(pullRequest, inheritLanding(pullRequest, latest));
             if (outcome.isPresent()) {
                 return outcome.get();
             }
@@ -99,6 +102,34 @@ final class Reconciler {
     /** Remembers the branch of a landed entry, for the pull requests that are stacked on it. */
     void recordFinalEntry(QueueEntry entry) {
         stacks.recordFinalEntry(entry, entry.origin().headBranch());
+    }
+
+    /** A change that contains the head can be accepted between {@link #describeContainingEntry} and the submission. */
+    private boolean wasPartOfPendingEntry(QueueEntry entry) {
+        return entry.hasFailedWithoutCommits()
+                && Optional.ofNullable(entry.stackParent())
+                        .flatMap(queue::findEntry)
+                        .filter(parent -> parent.ownCommits().contains(entry.commit()))
+                        .isPresent();
+    }
+
+    /**
+     * Gives {@code entry} the verdict of the change with which its commits have landed. Only the submission of {@code entry} shows
+     * that those were not reverted, so a later label or a published failure ends this.
+     */
+    private QueueEntry inheritLanding(PullRequest pullRequest, QueueEntry entry) {
+        boolean unpublished = pullRequest.open()
+                ? AdmissionRules.isRequestedBy(entry, pullRequest)
+                : !StatusReporter.showsFailure(pullRequest);
+        if (!entry.hasFailedWithoutCommits()
+                || !unpublished
+                || !pullRequest.headCommit().equals(entry.commit())) {
+            return entry;
+        }
+        return Streams.findLast(queue.listRecentFinalEntries(MAX_SEARCHED_VERDICT_COUNT).stream()
+                        .filter(other -> other.isLanded() && other.ownCommits().contains(entry.commit())))
+                .map(other -> entry.withVerdict(other.verdict()))
+                .orElse(entry);
     }
 
     /** Returns empty if the pull request has been labelled again since {@code entry}. */

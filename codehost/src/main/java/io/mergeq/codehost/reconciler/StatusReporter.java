@@ -103,6 +103,11 @@ final class StatusReporter {
         reportedFormerHeads.put(entry.id(), true);
     }
 
+    static boolean showsFailure(PullRequest pullRequest) {
+        CommitStatus shown = pullRequest.status();
+        return shown != null && shown.state() == CommitStatus.State.FAILURE;
+    }
+
     static boolean showsCompletedLanding(PullRequest pullRequest) {
         CommitStatus shown = pullRequest.status();
         return shown != null

@@ -9,6 +9,7 @@ import io.mergeq.codehost.PullRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,7 +40,7 @@ class GiteaTimelineTest {
         addEvent("pull_push", user, PUSH);
         assertThat(computeHistory("dropped"))
                 .isEqualTo(new PullRequest.HeadHistory(
-                        expectedRewriteTime, 2, Long.MAX_VALUE, ImmutableSortedMap.of(3L, "dropped")));
+                        expectedRewriteTime, 0, 2, Long.MAX_VALUE, ImmutableSortedMap.of(3L, "dropped"), Set.of()));
     }
 
     @ParameterizedTest

@@ -40,6 +40,7 @@ final class InMemoryCodeHost implements CodeHost {
         String unmetRequirementAfterRetargeting;
         boolean refusesRetargeting;
         boolean ignoresRetargeting;
+        int retargetFailureCount;
         boolean fromFork;
         boolean branchMoved;
         boolean requiresCodeOwners;
@@ -211,6 +212,9 @@ final class InMemoryCodeHost implements CodeHost {
     @Override
     public void retargetPullRequest(long number) {
         applyWrite(number, state -> {
+            if (state.retargetFailureCount-- > 0) {
+                throw new CodeHostException("bad gateway", 502);
+            }
             if (state.refusesRetargeting) {
                 throw new CodeHostException("the pull request already exists", 409);
             }

@@ -19,6 +19,7 @@ import io.mergeq.git.CommitFiles;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -416,6 +417,7 @@ class ReconcilerTest {
         InMemoryCodeHost.State child = approveChild("main");
         child.history = new PullRequest.HeadHistory(
                 0,
+                0,
                 1,
                 Long.MAX_VALUE,
                 new TreeMap<>(Map.of(pushTime, child.headCommit)),
@@ -504,6 +506,107 @@ class ReconcilerTest {
         assertThat(pullRequest.open).isFalse();
         assertThat(child.base.name()).isEqualTo(refusesRetargeting ? "branch-1" : "main");
         assertThat(queue.repository.deletedBranches).isEqualTo(refusesRetargeting ? List.of() : List.of("branch-1"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, true", "1000, false"})
+    void parentIsMarkedMergedAfterItsChildWasRetargetedUnlessThatKeepsFailing(
+            int failureCount, boolean expectedRetargeted) {
+        InMemoryCodeHost.State child = openChild(false);
+        child.retargetFailureCount = failureCount;
+        queue.resolveChange(FIRST, LANDED);
+        Reconciler reconciler = new Reconciler(host, queue, CONFIG);
+        List<String> basesAtMerge = new ArrayList<>();
+        pullRequest.mergeListener = () -> basesAtMerge.add(child.base.name());
+        for (int count = 0; count < OptionalSteps.MAX_LIMITED_ATTEMPT_COUNT && pullRequest.open; count++) {
+            try {
+                reconciler.reconcilePullRequest(1, host.readPullRequests(List.of(1L)).get(1L));
+            } catch (CodeHostException e) {
+                assertThat(e).hasMessage("bad gateway");
+            }
+        }
+        assertThat(basesAtMerge).containsExactly(expectedRetargeted ? "main" : "branch-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void childThatWasPushedDirectlyIsRetargetedIfPossibleAndEnded(boolean refusesRetargeting) {
+        InMemoryCodeHost.State child = openChild(false);
+        child.refusesRetargeting = refusesRetargeting;
+        queue.resolveChange(CHILD, LANDED);
+        reconcileAfterFailover(2);
+        assertThat(child.base.name()).isEqualTo(refusesRetargeting ? "branch-1" : "main");
+        assertThat(child.open).isFalse();
+    }
+
+    @Test
+    void queuedChildKeepsItsApprovalIfTheMergeButtonRetargetsIt() {
+        InMemoryCodeHost.State child = approveChild("branch-1");
+        child.base = new PullRequest.BaseBranch("branch-1", pullRequest.headCommit, false);
+        reconcileAfterFailover(2);
+        queue.resolveChange(FIRST, LANDED);
+        child.base = pullRequest.base;
+        child.reviews = List.of(new BranchRules.Review("ada", true, child.headCommit, "", 5, Instant.EPOCH));
+        child.history = new PullRequest.HeadHistory(9, 0, 9, 0, new TreeMap<>(), Set.of());
+        assertThat(review.findBlockedChanges(List.of(CHILD))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void pullRequestThatLandedAsPartOfAnotherIsMarkedMergedWhicheverReplyIsLost(int writeNumber) {
+        InMemoryCodeHost.State contained = failContainedPullRequest(null);
+        queue.resolveChange(FIRST, LANDED);
+        host.failingWriteNumber = host.writeCount + writeNumber;
+        assertThatThrownBy(() -> reconcileAfterFailover(2)).hasMessage("the reply was lost");
+        reconcileAfterFailover(2);
+        assertThat(contained.open).isFalse();
+        assertThat(contained.status.description()).isEqualTo("Landed as landed");
+        assertThat(contained.commentsByKey).isEmpty();
+        assertThat(queue.repository.deletedBranches).containsExactly("branch-2");
+    }
+
+    @Test
+    void emptyPullRequestFailsUnlessALandedOneContainsIt() {
+        InMemoryCodeHost.State contained = failContainedPullRequest(null);
+        queue.cancelChange(FIRST, "mei");
+        reconcileAfterFailover(2);
+        assertThat(contained.open).isTrue();
+        assertThat(contained.status.state()).isEqualTo(CommitStatus.State.FAILURE);
+    }
+
+    @Test
+    void newLabelSubmitsAContainedPullRequestAgainBecauseItsLandingMayBeReverted() {
+        InMemoryCodeHost.State contained = failContainedPullRequest(null);
+        queue.resolveChange(FIRST, LANDED);
+        contained.labelEvent = new PullRequest.LabelEvent("2", "mei", true);
+        reconcileAfterFailover(2);
+        assertThat(contained.open).isTrue();
+        assertThat(queue.entriesById).containsKey(new ChangeId("pr-2-2"));
+    }
+
+    @Test
+    void pullRequestWaitsIfAContainingOneWasQueuedDuringItsSubmission() {
+        InMemoryCodeHost.State contained = failContainedPullRequest(FIRST);
+        reconcileAfterFailover(2);
+        assertThat(contained.status.description()).endsWith("queued as part of pull request 1");
+        queue.cancelChange(FIRST, "mei");
+        reconcileAfterFailover(2);
+        assertThat(queue.entriesById.get(new ChangeId("pr-2-2")).isPending()).isTrue();
+    }
+
+    /** Opens pull request 2, whose attempt has failed because its head is that of pull request 1. */
+    private InMemoryCodeHost.State failContainedPullRequest(ChangeId stackParent) {
+        InMemoryCodeHost.State contained = approveChild("main");
+        reconcileAfterFailover(2);
+        contained.headCommit = pullRequest.headCommit;
+        contained.reviews = null;
+        contained.status = null;
+        Verdict verdict = new Verdict.Failed(FailureReason.EMPTY_DIFF, "empty diff", null, null, null);
+        queue.entriesById.compute(
+                CHILD,
+                (id, entry) ->
+                        new QueueEntry(id, contained.headCommit, List.of(), stackParent, entry.origin(), verdict));
+        return contained;
     }
 
     /** Opens a pull request against main that was approved at time 5, against {@code baseBranch}. */

@@ -82,6 +82,16 @@ class GiteaClientIT extends AbstractResponseFaultIT {
     }
 
     @Test
+    void landedPullRequestThatStillTargetsItsParentIsClosed() throws IOException {
+        String commit = repository.createCommit("stacked", repository.getInitialCommit(), Map.of("stacked", "text"));
+        repository.runGit("push", gitea.getPushUrl(AUTHOR), "stacked");
+        long number = gitea.openPullRequest(AUTHOR, "stacked", "release", "Stacked");
+        CodeHost client = createClient();
+        assertThat(client.markMerged(readPullRequest(client, number), commit)).isTrue();
+        assertThat(readPullRequest(client, number).open()).isFalse();
+    }
+
+    @Test
     void dependencyBlocksWithoutAnIssueTracker() throws IOException {
         long blocker = openPullRequest("blocker", true);
         long number = openPullRequest("dependent", true);
