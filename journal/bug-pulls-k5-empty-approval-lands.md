@@ -18,7 +18,7 @@ The child is approved empty against a scratch branch, which then gets the name o
 | The same after the parent's merge, when Gitea no longer follows renames | mergeq must have retargeted the child before the parent was closed | `childMustHaveLeftItsBaseBeforeTheParentWasClosed` |
 | The scratch branch lands as a pull request, and a clean one then takes its name | No other change may have landed from that name since the approval | `approvalIsVoidIfAnotherChangeHasSinceLandedFromABranchOfThatName` |
 
-The cost is a new approval for a child that was not yet queued when somebody merged its parent on Gitea, or when two attempts to retarget it failed.
+The cost is a new approval for a child that was not yet queued when somebody merged its parent on Gitea, or when [twelve attempts](bug-pulls-failed-retarget-voids-approval.md) to retarget it failed.
 
 ## What stays open
 

@@ -13,9 +13,9 @@ Models that read the code suspected these faults. Nothing ran against the real G
 | `?` and `[...]` in Gitea's check patterns miss characters outside ASCII | The names were encoded as file names for Java's glob matcher, so a failed check could go unmatched. Patterns are now translated to regular expressions | `GiteaRulesTest` |
 | A wrong `[]` lifts a dependency, or hides a use of a branch | An empty array now counts only if it is repeated or has a total of 0. This costs a second request for each empty list on GitHub | `JsonClientTest`, and the fault `EMPTY_ARRAY` |
 | `merge=union` hides a restored line from the check of an approved diff | See [the account](bug-pulls-squash-lands-unshown-revert.md) | `ApprovedDiffTest.unionMergeDoesNotHideARestoredLine` |
-| A fork's LFS objects are not copied after the repository is renamed | The copy used the configured name, and follows no redirect. It now uses the name in the pull request | None. In one run on Gitea such a pull request was queued, but its builds, which use the former URL, had not ended after 60 s. That is not explained |
+| A fork's LFS objects are not copied after the repository is renamed | The copy used the configured name, and follows no redirect. It now uses the name in the pull request | See [the workers' part](bug-pulls-lfs-after-rename.md) |
 | A status that is updated between two pages is skipped on Gitea | The read now fails if an element is repeated, and is retried | `GiteaClientIT.statusThatMovesBetweenTwoPagesIsNotSkipped` |
-| One `{}` in place of Gitea's message template | It was cached as an empty template, so landings had the subject `refs/pull/N/head`. It is now an error | `ClusterResponseFaultIT` showed it, and has not run since |
+| One `{}` in place of Gitea's message template | It was cached as an empty template, so landings had the subject `refs/pull/N/head`. It is now an error | `ClusterResponseFaultIT` |
 
 ## Already fixed with another bug
 
@@ -40,12 +40,4 @@ Models that read the code suspected these faults. Nothing ran against the real G
 | `writersOnly` omits approvals by Apps | Not decidable without the real GitHub. An omitted approval only withholds a landing |
 | A retargeting costs a child its approvals on GitHub | Not decidable either. mergeq reads the reviews again after it, and the child then waits for a new approval |
 | A requested reviewer whose approval was dismissed blocks a pull request on Gitea | By reading, yes. That is the rule for a code owner's stale approval, and the manual gives the remedies |
-| A pull request that is contained in a queued one | A tester saw it fail as `empty_diff` after that one landed, and stay open. The comment is true, but the host's pull request must be closed by hand |
-| A status quotes a hook in a public repository | By reading, no: `WaitStatus.formatHeadline` cuts a remote's error before its text |
-
-## A cluster under replaced responses
-
-`ClusterResponseFaultIT` passed on GitHub's test server. Its one run on Gitea failed, for the template above and in one scenario. There, both early attempts to retarget a child met a fault,
-so the parent was merged first. The child was then approved against the merged branch, and its status asked for a new approval, which the scenario does not give. Nothing unqualified landed.
-
-The subject of an AGit pull request still differs from the merge button's, because Gitea's API omits its topic.
+| A status quotes a hook in a public repository | No. The headline ends before the remote's text, as `WaitStatusTest` shows |

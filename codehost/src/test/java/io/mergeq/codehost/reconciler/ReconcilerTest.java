@@ -520,7 +520,8 @@ class ReconcilerTest {
         pullRequest.mergeListener = () -> basesAtMerge.add(child.base.name());
         for (int count = 0; count < OptionalSteps.MAX_LIMITED_ATTEMPT_COUNT && pullRequest.open; count++) {
             try {
-                reconciler.reconcilePullRequest(1, host.readPullRequests(List.of(1L)).get(1L));
+                reconciler.reconcilePullRequest(
+                        1, host.readPullRequests(List.of(1L)).get(1L));
             } catch (CodeHostException e) {
                 assertThat(e).hasMessage("bad gateway");
             }

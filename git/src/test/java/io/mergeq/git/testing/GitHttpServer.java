@@ -3,6 +3,7 @@ package io.mergeq.git.testing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.BasicAuthenticator;
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
@@ -71,6 +72,11 @@ public final class GitHttpServer implements AutoCloseable {
 
     public int getPort() {
         return server.getAddress().getPort();
+    }
+
+    /** Makes {@code handler} answer the requests whose path starts with {@code prefix}, without authentication. */
+    public void addHandler(String prefix, HttpHandler handler) {
+        server.createContext(prefix, handler);
     }
 
     public void setPasswordRevoked(boolean revoked) {

@@ -40,7 +40,7 @@ final class Checkout {
             required = true
             process = "cd \\"$MERGEQ_MIRROR\\" && unset GIT_WORK_TREE GIT_CONFIG_GLOBAL GIT_CONFIG_NOSYSTEM && export GIT_DIR=. && \
             url=$(exec 2>/dev/null; git config lfs.url || for key in remote.origin.lfsurl lfs.url; do \
-            git config --no-includes --blob \\"$MERGEQ_LFS_SETTINGS\\" $key; done | tail -n 1); \
+            git config --no-includes --blob \\"$MERGEQ_LFS_SETTINGS\\" $key; done | tail -n 1); url=${url:-$MERGEQ_LFS_DEFAULT_URL}; \
             git -c remote.lfsdefault=%s ${url:+-c \\"lfs.url=$url\\"} lfs filter-process"
             """.formatted(Mirror.REMOTE);
 
@@ -56,6 +56,9 @@ final class Checkout {
     private final Mirror mirror;
     private final Git git;
     private final List<Checkout> submoduleCheckouts = new ArrayList<>();
+
+    /** Empty unless the remote was renamed. */
+    private String redirectedLfsUrl = "";
 
     /** Whether this process has completed the latest reset. */
     private boolean isComplete;
@@ -194,9 +197,25 @@ final class Checkout {
                 .isEmpty();
     }
 
-    /** Only landed settings choose the LFS server, to which the worker may send its credentials. */
     private GitResult checkOutCommit(BuildCommits commits) throws IOException {
+        try {
+            return runCheckout(commits);
+        } catch (GitException e) {
+            String url = CheckoutErrors.isLfsError(e)
+                    ? RedirectedLfsUrl.findUrl(mirror).orElse(redirectedLfsUrl)
+                    : redirectedLfsUrl;
+            if (url.equals(redirectedLfsUrl)) {
+                throw e;
+            }
+            redirectedLfsUrl = url;
+            return runCheckout(commits);
+        }
+    }
+
+    /** Only landed settings and the remote choose the LFS server, to which the worker may send its credentials. */
+    private GitResult runCheckout(BuildCommits commits) throws IOException {
         return git.withVariable("MERGEQ_LFS_SETTINGS", commits.mainline() + ":" + LFS_SETTINGS_FILE)
+                .withVariable("MERGEQ_LFS_DEFAULT_URL", redirectedLfsUrl)
                 .runCommand("checkout", "--quiet", "--force", "--detach", commits.tip());
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.hash.Hashing;
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.SandboxConfig;
@@ -342,18 +343,11 @@ class CheckoutContentTest {
     void onlyAMissingLfsObjectFailsTheBuild(int batchStatus, String expectedResult) throws IOException {
         requireGitLfs();
         String hash = "1".repeat(64);
-        byte[] body = "{'objects':[{'oid':'%s','size':1,'error':{'code':404,'message':'Not Found'}}]}"
+        String body = "{'objects':[{'oid':'%s','size':1,'error':{'code':404,'message':'Not Found'}}]}"
                 .formatted(hash)
-                .replace('\'', '"')
-                .getBytes(UTF_8);
+                .replace('\'', '"');
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/", exchange -> {
-            try (exchange) {
-                exchange.getResponseHeaders().add("Content-Type", "application/vnd.git-lfs+json");
-                exchange.sendResponseHeaders(batchStatus, body.length);
-                exchange.getResponseBody().write(body);
-            }
-        });
+        server.createContext("/", exchange -> sendResponse(exchange, batchStatus, body));
         server.start();
         remote.pushToMainline(Map.of(".gitattributes", "*.bin filter=lfs -text\n"));
         try (ExecutorFixture fixture = createFixture("true")) {
@@ -452,6 +446,46 @@ class CheckoutContentTest {
 
             remote.pushToMainline(settings);
             assertThat(runBuild(fixture, file)).endsWith("\nx\nmergeq: passed\n");
+        }
+    }
+
+    @Test
+    void fetchesLfsFilesFromTheNewUrlOfARenamedRepository() throws IOException {
+        requireGitLfs();
+        String hash = Hashing.sha256().hashString("x\n", UTF_8).toString();
+        remote.pushToMainline(Map.of(".gitattributes", "*.bin filter=lfs -text\n"));
+        GitChange file = remote.createBranch(
+                "file",
+                Map.of("a.bin", "version https://git-lfs.github.com/spec/v1\noid sha256:" + hash + "\nsize 2\n"));
+        Files.createSymbolicLink(Path.of(remote.getUrl(), "renamed"), Path.of("."));
+        try (GitHttpServer server = new GitHttpServer(remote);
+                ExecutorFixture fixture = new ExecutorFixture(
+                        directory.resolve("worker"),
+                        new BuildConfig(server.getUrl() + "former.git", "cat a.bin", ExecutorFixture.LONG_DURATION),
+                        Duration.ZERO)) {
+            String batch =
+                    "{'objects':[{'oid':'%s','size':2,'actions':{'download':{'href':'http://127.0.0.1:%d/file'}}}]}"
+                            .formatted(hash, server.getPort());
+            server.addHandler("/former.git/info/refs", exchange -> {
+                exchange.getResponseHeaders()
+                        .add("Location", exchange.getRequestURI().toString().replace("former.git", "renamed"));
+                sendResponse(exchange, 301, "moved");
+            });
+            server.addHandler("/former.git/info/lfs", exchange -> sendResponse(exchange, 404, "{}"));
+            server.addHandler(
+                    "/renamed.git/info/lfs", exchange -> sendResponse(exchange, 200, batch.replace('\'', '"')));
+            server.addHandler("/file", exchange -> sendResponse(exchange, 200, "x\n"));
+
+            assertThat(runBuild(fixture, file)).endsWith("\nx\nmergeq: passed\n");
+        }
+    }
+
+    private static void sendResponse(HttpExchange exchange, int status, String text) throws IOException {
+        try (exchange) {
+            byte[] body = text.getBytes(UTF_8);
+            exchange.getResponseHeaders().add("Content-Type", "application/vnd.git-lfs+json");
+            exchange.sendResponseHeaders(status, body.length);
+            exchange.getResponseBody().write(body);
         }
     }
 

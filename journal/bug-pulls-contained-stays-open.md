@@ -1,0 +1,13 @@
+# A pull request that landed as part of another one stayed open
+
+A model found it as a tester, on Gitea 1.25.5. It waited for the containing one, and then got a failure, a comment and no merge.
+
+**Cause.** The reconciler published every `empty_diff` as a failure.
+
+**Fix.** If the attempt has no own commits and a landed pull request has its head, the reconciler completes it with that landing. If the containing one was
+accepted during the submission and is still pending, the pull request waits for it, and keeps its label.
+
+**Rejected.** Completing it without a submission. Only the submission finds out whether the containing landing was reverted, in which case the commits land again.
+The queue therefore still lists the attempt as `empty_diff`. A landing before the latest 1,000 verdicts is not found, and the failure then says that the commits have landed.
+
+**Tests.** `ReconcilerTest.pullRequestThatLandedAsPartOfAnotherIsMarkedMergedWhicheverReplyIsLost` and the three after it.

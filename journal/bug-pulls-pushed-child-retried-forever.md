@@ -1,0 +1,9 @@
+# A directly pushed stack child was never completed on Gitea
+
+A model suspected it from the code. A queued child was pushed to the default branch together with its parent and a further commit.
+
+**Cause.** It still targeted its parent's branch. Gitea refuses a manual merge whose commit the base lacks, and a new base that already has the head.
+
+**Fix.** The completion first tries the new base. If the pull request still targets another branch, it is closed, and its status names the landed commit.
+
+**Tests.** `ReconcilerTest.childThatWasPushedDirectlyIsRetargetedIfPossibleAndEnded`, `GiteaClientIT.landedPullRequestThatStillTargetsItsParentIsClosed`.
