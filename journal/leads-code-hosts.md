@@ -40,4 +40,5 @@ Models that read the code suspected these faults. Nothing ran against the real G
 | `writersOnly` omits approvals by Apps | Not decidable without the real GitHub. An omitted approval only withholds a landing |
 | A retargeting costs a child its approvals on GitHub | Not decidable either. mergeq reads the reviews again after it, and the child then waits for a new approval |
 | A requested reviewer whose approval was dismissed blocks a pull request on Gitea | By reading, yes. That is the rule for a code owner's stale approval, and the manual gives the remedies |
+| A required check in the state `warning` blocks the queue, but not Gitea's button | A tester saw that on 1.25.5. Gitea 1.24 blocks it too, and go-gitea/gitea#37048 restores that and was backported, because Jenkins reports failed tests as `warning`. Accepting it would land those, so it still counts as failed |
 | A status quotes a hook in a public repository | No. The headline ends before the remote's text, as `WaitStatusTest` shows |

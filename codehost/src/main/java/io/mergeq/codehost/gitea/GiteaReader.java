@@ -251,12 +251,27 @@ final class GiteaReader {
         if (enabled.isEmpty() && api.repository.findJsonTwice(path + "?limit=1").isEmpty()) {
             return List.of();
         }
-        return api.listPages(path).stream()
-                .filter(issue -> !issue.path("state").asText().equals("closed"))
-                .map(issue ->
-                        "it depends on " + issue.at("/repository/full_name").asText() + "#"
-                                + issue.path("number").asLong() + ", which is open")
+        List<JsonNode> issues = api.listPages(path);
+        return issues.stream()
+                .filter(issue -> !isClosed(issue))
+                .flatMap(issue -> describeDependency(issue, issues.size(), timeline).stream())
                 .toList();
+    }
+
+    /** The list has an empty element for an issue that the queue's account cannot read. The timeline then has its state. */
+    private static Optional<String> describeDependency(JsonNode issue, int dependencyCount, GiteaTimeline timeline) {
+        if (issue.path("repository").isObject()) {
+            return Optional.of("it depends on " + issue.at("/repository/full_name").asText() + "#"
+                    + issue.path("number").asLong() + ", which is open");
+        }
+        List<JsonNode> linkedIssues = timeline.listLinkedIssues();
+        return linkedIssues.size() >= dependencyCount && linkedIssues.stream().allMatch(GiteaReader::isClosed)
+                ? Optional.empty()
+                : Optional.of("it depends on an issue that may be open, in a repository that the queue's account cannot read");
+    }
+
+    private static boolean isClosed(JsonNode issue) {
+        return issue.path("state").asText().equals("closed");
     }
 
     private static boolean isOwnStatus(JsonNode status) {

@@ -6,7 +6,9 @@ import io.mergeq.codehost.PullRequest;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -43,6 +45,18 @@ record GiteaTimeline(List<JsonNode> events) {
 
     boolean hasEverHadDependency() {
         return streamEvents("add_dependency").findAny().isPresent();
+    }
+
+    /** Returns the current state of the issues on which the pull request depends, and of those that depend on it. */
+    List<JsonNode> listLinkedIssues() {
+        Map<Long, JsonNode> eventsByIssue = new HashMap<>();
+        streamEvents("add_dependency", "remove_dependency")
+                .forEachOrdered(
+                        event -> eventsByIssue.put(event.at("/dependent_issue/id").asLong(), event));
+        return eventsByIssue.values().stream()
+                .filter(event -> event.path("type").asText().equals("add_dependency"))
+                .map(event -> event.path("dependent_issue"))
+                .toList();
     }
 
     /** Returns whether a review by {@code user} was requested, and that request was not removed by hand. */

@@ -53,9 +53,7 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue, ApprovalRules appro
         }
         PullRequestOrigin origin = entry.origin();
         // The approvals of its children were verified with this history. Its deletion refutes none of them.
-        if (pullRequest.labelEvent() != null
-                && origin.headHistoryStart() > 0
-                && pullRequest.history().get().recordedRewriteTime() > origin.headHistoryStart()) {
+        if (pullRequest.labelEvent() != null && wasRewrittenSince(entry, pullRequest)) {
             return Optional.of("the pull request was force-pushed or reopened");
         }
         // If the base change ended before entry was accepted, entry holds commits that its review did not show.
@@ -89,6 +87,12 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue, ApprovalRules appro
     static boolean isRequestedBy(QueueEntry entry, PullRequest pullRequest) {
         PullRequest.LabelEvent labelEvent = pullRequest.labelEvent();
         return labelEvent != null && labelEvent.id().equals(entry.origin().labelEventId());
+    }
+
+    /** Returns whether the host has recorded a force-push or a reopening since the submission of {@code entry}. */
+    static boolean wasRewrittenSince(QueueEntry entry, PullRequest pullRequest) {
+        long startTime = entry.origin().headHistoryStart();
+        return startTime > 0 && pullRequest.history().get().recordedRewriteTime() > startTime;
     }
 
     boolean targetsDefaultBranch(PullRequest pullRequest) {

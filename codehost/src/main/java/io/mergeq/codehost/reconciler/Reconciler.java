@@ -132,10 +132,14 @@ final class Reconciler {
                 .orElse(entry);
     }
 
-    /** Returns empty if the pull request has been labelled again since {@code entry}. */
+    /** Returns empty if the pull request has been labelled again or reopened since {@code entry}. */
     private Optional<Outcome> publishVerdict(PullRequest pullRequest, QueueEntry entry) {
         if (entry.verdict() instanceof Verdict.Landed landed
                 && pullRequest.headCommit().equals(entry.commit())) {
+            // It may have been reopened after a revert. If not, a further attempt is empty and inherits this landing.
+            if (pullRequest.open() && AdmissionRules.wasRewrittenSince(entry, pullRequest)) {
+                return Optional.empty();
+            }
             return Optional.of(
                     completer.completeMerge(pullRequest, entry, Objects.requireNonNull(landed.commit()))
                             ? Outcome.FINISHED

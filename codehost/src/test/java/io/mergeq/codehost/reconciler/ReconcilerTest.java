@@ -595,6 +595,21 @@ class ReconcilerTest {
         assertThat(queue.entriesById.get(new ChangeId("pr-2-2")).isPending()).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, true", ", false"})
+    void reopenedPullRequestIsSubmittedAgainBecauseItsLandingMayBeReverted(
+            String labelEventId, boolean expectedQueued) {
+        queue.resolveChange(FIRST, LANDED);
+        reconcileAfterFailover(1);
+        pullRequest.open = true;
+        pullRequest.history = new PullRequest.HeadHistory(7, 7, Long.MAX_VALUE);
+        pullRequest.labelEvent = labelEventId == null ? null : new PullRequest.LabelEvent(labelEventId, "mei", true);
+        reconcileAfterFailover(1);
+        assertThat(pullRequest.open).isTrue();
+        assertThat(queue.containsChange(new ChangeId("pr-1-2"))).isEqualTo(expectedQueued);
+        assertThat(queue.repository.deletedBranches).hasSize(1);
+    }
+
     /** Opens pull request 2, whose attempt has failed because its head is that of pull request 1. */
     private InMemoryCodeHost.State failContainedPullRequest(ChangeId stackParent) {
         InMemoryCodeHost.State contained = approveChild("main");
