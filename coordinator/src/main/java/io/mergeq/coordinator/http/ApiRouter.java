@@ -42,13 +42,13 @@ final class ApiRouter {
      * Adds a linearizable read of the queue. {@code handler} may wait for nothing but the read copy and the history, and may
      * also return a {@link LongPoll} or a future.
      */
-    <T> void addRead(String path, Function<ApiCall, T> handler) {
-        addAsyncGet(path, (call, context) -> reads.serveRead(context, () -> handler.apply(call)));
+    <T> void addRead(String path, Function<ApiCall, T> handler, String... parameterNames) {
+        addAsyncGet(path, (call, context) -> reads.serveRead(context, () -> handler.apply(call)), parameterNames);
     }
 
     /** Adds a route whose {@code handler} may block, and may also return a {@link StreamingResponse}. */
-    void addGet(String path, Handler handler) {
-        routes.get(path, context -> serveRequest(context, handler, blockingReads));
+    void addGet(String path, Handler handler, String... parameterNames) {
+        routes.get(path, context -> serveRequest(context, handler, blockingReads, parameterNames));
         routes.head(path, context -> {
             authenticateCall(context);
             context.header("Allow", "GET");
@@ -57,11 +57,12 @@ final class ApiRouter {
     }
 
     /** Adds a route whose {@code handler} returns at once, with a future that completes when it has written the response. */
-    void addAsyncGet(String path, BiFunction<ApiCall, Context, CompletableFuture<Void>> handler) {
+    void addAsyncGet(String path, BiFunction<ApiCall, Context, CompletableFuture<Void>> handler, String... parameterNames) {
         // Javalin answers HEAD with status 200 unless a route handles it.
         for (HandlerType method : List.of(HandlerType.GET, HandlerType.HEAD)) {
             routes.addHttpHandler(method, path, context -> {
                 ApiCall call = authenticateCall(context);
+                call.checkParameters(parameterNames);
                 context.future(() -> handler.apply(call, context));
             });
         }
@@ -69,11 +70,7 @@ final class ApiRouter {
 
     /** Adds a route that takes only the query parameters {@code parameterNames}. */
     void addPost(String path, Handler handler, String... parameterNames) {
-        Handler checkedHandler = call -> {
-            call.checkParameters(parameterNames);
-            return handler.handleCall(call);
-        };
-        routes.post(path, context -> serveRequest(context, checkedHandler, writes));
+        routes.post(path, context -> serveRequest(context, handler, writes, parameterNames));
     }
 
     /** Adds a route that needs no token. It shares no limit with the others, and takes only small bodies. */
@@ -95,10 +92,11 @@ final class ApiRouter {
         return call;
     }
 
-    private void serveRequest(Context context, Handler handler, RequestLimit limit) {
+    private void serveRequest(Context context, Handler handler, RequestLimit limit, String... parameterNames) {
         ApiCall call = authenticateCall(context);
         limit.acquirePermit();
         try {
+            call.checkParameters(parameterNames);
             Object result = handler.handleCall(call);
             if (result instanceof StreamingResponse stream) {
                 context.future(() -> stream.startStream(context.res()));

@@ -40,10 +40,9 @@ final class BuildLogRoutes implements AutoCloseable {
                 "/v1/builds/{id}/log",
                 (call, context) -> reads.runWithPermit(() -> {
                     BuildId build = call.getBuildId();
-                    call.checkParameters("offset");
                     long offset = call.getLongParameter("offset", 0, 0, Long.MAX_VALUE);
                     return serveRead(new LogRead(context, build, offset, System.nanoTime()));
-                }));
+                }), "offset");
     }
 
     @Override

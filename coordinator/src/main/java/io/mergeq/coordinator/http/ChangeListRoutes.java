@@ -30,14 +30,13 @@ record ChangeListRoutes(QueueService service) {
     private static final int DEFAULT_PAGE_SIZE = 100;
 
     void registerRoutes(ApiRouter router) {
-        router.addRead("/v1/changes", this::listChanges);
+        router.addRead("/v1/changes", this::listChanges, "state", "author", "target", "cursor", "limit");
     }
 
     /** {@code finalCount} is the history's length when {@code pending} was read, so that a page shows one instant. */
     private record QueueRead(ChangePage pending, long finalCount) {}
 
     private ChangePage listChanges(ApiCall call) {
-        call.checkParameters("state", "author", "target", "cursor", "limit");
         ChangeFilter filter = parseFilter(call);
         ChangeCursor cursor = ChangeCursor.parse(call.findParameter("cursor"));
         int limit = call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_CHANGE_PAGE_SIZE);

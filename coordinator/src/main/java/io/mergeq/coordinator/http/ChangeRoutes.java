@@ -17,19 +17,18 @@ record ChangeRoutes(QueueService service, ReadExecutor reads, EventWatcher watch
     void registerRoutes(ApiRouter router) {
         ChangeReader reader = ChangeReader.ofReadCopy(service, ChangeMapper.COMPLETE);
         var explanations = reads.batchReads("explain", explainer::explainChanges);
-        router.addRead("/v1/changes/{id}", call -> readAfterWait(call, reader::readChange));
+        router.addRead("/v1/changes/{id}", call -> readAfterWait(call, reader::readChange), "wait_ms");
         router.addRead(
                 "/v1/changes/{id}/explanation",
                 call -> readAfterWait(
                         call,
                         id -> explanations
                                 .apply(id)
-                                .thenApply(found -> found.orElseThrow(() -> ChangeReader.createNotFoundError(id)))));
+                                .thenApply(found -> found.orElseThrow(() -> ChangeReader.createNotFoundError(id)))), "wait_ms");
         router.addPost("/v1/changes/{id}/cancel", this::cancelChange);
     }
 
     private <T> Object readAfterWait(ApiCall call, Function<ChangeId, T> reader) {
-        call.checkParameters("wait_ms");
         ChangeId id = call.getChangeId();
         Duration wait = call.getWait();
         return wait.isZero() ? reader.apply(id) : new LongPoll(() -> awaitVerdict(id, wait), () -> reader.apply(id));

@@ -17,11 +17,10 @@ record ChangeSearchRoutes(ReadExecutor reads, ChangeSearch search, Clock clock) 
         var reader = reads.batchReads(
                 "search", (Set<ChangeSearch.Request> requests) -> search.searchChanges(requests, clock.millis()));
         router.addRead(
-                "/v1/change-search", call -> reader.apply(parseRequest(call)).thenApply(Optional::orElseThrow));
+                "/v1/change-search", call -> reader.apply(parseRequest(call)).thenApply(Optional::orElseThrow), "query", "target", "state", "offset", "limit");
     }
 
     private static ChangeSearch.Request parseRequest(ApiCall call) {
-        call.checkParameters("query", "target", "state", "offset", "limit");
         String query = Objects.requireNonNullElse(call.findParameter("query"), "");
         String target = call.findParameter("target");
         TextChecks.checkText("query", query, ApiLimits.MAX_TARGET_LENGTH);

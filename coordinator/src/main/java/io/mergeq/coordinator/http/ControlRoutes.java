@@ -46,7 +46,7 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
                 ControlEndpoint.URGENCY,
                 call -> new Control.SetChangeUrgent(
                         call.getChangeId(), call.readBody(UrgencyRequest.class).urgent(), call.getUserName()));
-        router.addRead("/v1/controls", this::listControls);
+        router.addRead("/v1/controls", this::listControls, "cursor", "limit");
     }
 
     private void addControlWithoutBody(ApiRouter router, ControlEndpoint endpoint, Function<ApiCall, Control> parser) {
@@ -88,7 +88,6 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
     }
 
     private ControlPage listControls(ApiCall call) {
-        call.checkParameters("cursor", "limit");
         int limit = call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_CHANGE_PAGE_SIZE);
 
         Page<LoggedEvent> page = service.getHistory().listControlEvents(call.findLongParameter("cursor"), limit);

@@ -27,11 +27,10 @@ record EventRoutes(QueueService service, EventWatcher watcher) {
     private static final int CHARACTERS_PER_ELEMENT = 100;
 
     void registerRoutes(ApiRouter router) {
-        router.addRead("/v1/events", this::getEvents);
+        router.addRead("/v1/events", this::getEvents, "cursor", "limit", "wait_ms");
     }
 
     private Object getEvents(ApiCall call) {
-        call.checkParameters("cursor", "limit", "wait_ms");
         int limit = call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_EVENT_PAGE_SIZE);
         Duration wait = call.getWait();
         HistoryReader history = service.getHistory();

@@ -53,7 +53,7 @@ final class EventStreamRoutes implements AutoCloseable {
     }
 
     void registerRoutes(ApiRouter router) {
-        router.addGet("/v1/events/stream", this::openStream);
+        router.addGet("/v1/events/stream", this::openStream, "cursor");
     }
 
     @Override
@@ -62,7 +62,6 @@ final class EventStreamRoutes implements AutoCloseable {
     }
 
     private StreamingResponse openStream(ApiCall call) {
-        call.checkParameters("cursor");
         long lastCursor = events.toCursor(readLastSequence().join());
         long sequence = events.toSequence(call.getLongHeader(
                 "Last-Event-ID", call.getLongParameter("cursor", lastCursor, 0, lastCursor), 0, lastCursor));

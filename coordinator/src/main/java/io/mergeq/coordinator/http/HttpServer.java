@@ -172,10 +172,7 @@ public final class HttpServer implements AutoCloseable {
 
         Supplier<CompletableFuture<ShadowReport>> shadowReport =
                 reads.shareRead("shadow-report", new ShadowReporter(service)::computeReport);
-        router.addRead("/v1/shadow-report", call -> {
-            call.checkParameters();
-            return shadowReport.get();
-        });
+        router.addRead("/v1/shadow-report", call -> shadowReport.get());
 
         QueueRoutes queueRoutes = new QueueRoutes(service, reads, monitor, health);
         queueRoutes.registerRoutes(router);

@@ -229,6 +229,8 @@ class ReadRoutesTest {
         "/v1/changes?status=pending,status",
         "/v1/changes?state=landed&target=x,target",
         "/v1/changes/a?wait_ms=x,wait_ms",
+        "/v1/queue?state=pending,state",
+        "/v1/user?name=mei,name",
         "/v1/events?cursor=999,cursor"
     })
     void namesInvalidQueryParameter(String path, String expectedField) throws IOException {
