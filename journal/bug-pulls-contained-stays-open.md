@@ -4,7 +4,7 @@ A model found it as a tester, on Gitea 1.25.5. It waited for the containing one,
 
 **Cause.** The reconciler published every `empty_diff` as a failure.
 
-**Fix.** If the attempt has no own commits and a landed pull request has its head, the reconciler completes it with that landing. If the containing one was
+**Fix.** If the attempt is empty and a landed pull request has its head, the reconciler completes it with that landing. If the containing one was
 accepted during the submission and is still pending, the pull request waits for it, and keeps its label.
 
 **Rejected.** Completing it without a submission. Only the submission finds out whether the containing landing was reverted, in which case the commits land again.

@@ -46,11 +46,8 @@ public record QueueEntry(
         return ownCommits.size() > 1;
     }
 
-    /** Returns whether it failed because all its commits had landed or belonged to a pending change. */
-    boolean hasFailedWithoutCommits() {
-        return ownCommits.isEmpty()
-                && verdict instanceof Verdict.Failed failed
-                && failed.reason() == FailureReason.EMPTY_DIFF;
+    boolean hasFailedAsEmpty() {
+        return verdict instanceof Verdict.Failed failed && failed.reason() == FailureReason.EMPTY_DIFF;
     }
 
     QueueEntry withVerdict(@Nullable Verdict newVerdict) {

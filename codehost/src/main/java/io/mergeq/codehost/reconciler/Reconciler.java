@@ -106,7 +106,7 @@ final class Reconciler {
 
     /** A change that contains the head can be accepted between {@link #describeContainingEntry} and the submission. */
     private boolean wasPartOfPendingEntry(QueueEntry entry) {
-        return entry.hasFailedWithoutCommits()
+        return entry.hasFailedAsEmpty()
                 && Optional.ofNullable(entry.stackParent())
                         .flatMap(queue::findEntry)
                         .filter(parent -> parent.ownCommits().contains(entry.commit()))
@@ -121,7 +121,7 @@ final class Reconciler {
         boolean unpublished = pullRequest.open()
                 ? AdmissionRules.isRequestedBy(entry, pullRequest)
                 : !StatusReporter.showsFailure(pullRequest);
-        if (!entry.hasFailedWithoutCommits()
+        if (!entry.hasFailedAsEmpty()
                 || !unpublished
                 || !pullRequest.headCommit().equals(entry.commit())) {
             return entry;
