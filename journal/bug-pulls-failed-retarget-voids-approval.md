@@ -6,4 +6,8 @@
 
 **Fix.** It repeats the step with the reconciler's backoff, up to 12 times for each child. **Test:** `ReconcilerTest.parentIsMarkedMergedAfterItsChildWasRetargetedUnlessThatKeepsFailing`.
 
-**Cost.** While the host fails for a child, its parent shows as merged up to about a minute later. Its status names the landed commit meanwhile.
+The next run passed on Gitea and failed on GitHub, which shows a merge at once. One failed request there made the parent's status say "Landed" while the child still had its base, and the
+scenario approved it then. That status now waits for the same 12 attempts, unless the host refuses a step.
+**Test:** `ReconcilerTest.mergedParentShowsItsLandingBeforeItsChildIsRetargetedOnlyIfThatKeepsFailing`.
+
+**Cost.** While the host fails, a landed pull request shows that up to about a minute later.

@@ -261,13 +261,15 @@ final class GiteaReader {
     /** The list has an empty element for an issue that the queue's account cannot read. The timeline then has its state. */
     private static Optional<String> describeDependency(JsonNode issue, int dependencyCount, GiteaTimeline timeline) {
         if (issue.path("repository").isObject()) {
-            return Optional.of("it depends on " + issue.at("/repository/full_name").asText() + "#"
-                    + issue.path("number").asLong() + ", which is open");
+            return Optional.of(
+                    "it depends on " + issue.at("/repository/full_name").asText() + "#"
+                            + issue.path("number").asLong() + ", which is open");
         }
         List<JsonNode> linkedIssues = timeline.listLinkedIssues();
         return linkedIssues.size() >= dependencyCount && linkedIssues.stream().allMatch(GiteaReader::isClosed)
                 ? Optional.empty()
-                : Optional.of("it depends on an issue that may be open, in a repository that the queue's account cannot read");
+                : Optional.of(
+                        "it depends on an issue that may be open, in a repository that the queue's account cannot read");
     }
 
     private static boolean isClosed(JsonNode issue) {

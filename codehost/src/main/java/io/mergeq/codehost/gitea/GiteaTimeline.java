@@ -51,8 +51,8 @@ record GiteaTimeline(List<JsonNode> events) {
     List<JsonNode> listLinkedIssues() {
         Map<Long, JsonNode> eventsByIssue = new HashMap<>();
         streamEvents("add_dependency", "remove_dependency")
-                .forEachOrdered(
-                        event -> eventsByIssue.put(event.at("/dependent_issue/id").asLong(), event));
+                .forEachOrdered(event ->
+                        eventsByIssue.put(event.at("/dependent_issue/id").asLong(), event));
         return eventsByIssue.values().stream()
                 .filter(event -> event.path("type").asText().equals("add_dependency"))
                 .map(event -> event.path("dependent_issue"))

@@ -41,7 +41,11 @@ record MergeCompleter(
                 return false;
             }
         } catch (CodeHostException e) {
-            reporter.reportIncompleteLanding(pullRequest, entry, landedCommit);
+            // A reviewer takes this status for the time to approve a child, so it waits for a repetition if one may
+            // help.
+            if (e.isRefusal() || steps.recordFailure("the completion of " + entry.id())) {
+                reporter.reportIncompleteLanding(pullRequest, entry, landedCommit);
+            }
             throw e;
         }
         reporter.reportVerdict(pullRequest, entry);

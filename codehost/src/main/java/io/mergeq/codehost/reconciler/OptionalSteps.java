@@ -36,7 +36,12 @@ final class OptionalSteps {
 
     /** Like {@link #callStep}, but any failure counts as permanent after {@link #MAX_LIMITED_ATTEMPT_COUNT} attempts. */
     <T> Optional<T> callLimitedStep(String description, Supplier<T> step) {
-        return callStep(description, step, failure -> countFailure(description) < MAX_LIMITED_ATTEMPT_COUNT);
+        return callStep(description, step, failure -> !recordFailure(description));
+    }
+
+    /** Counts a failure of the step {@code description}, and returns whether it has reached {@link #MAX_LIMITED_ATTEMPT_COUNT}. */
+    boolean recordFailure(String description) {
+        return countFailure(description) >= MAX_LIMITED_ATTEMPT_COUNT;
     }
 
     void runStep(String description, Runnable step) {

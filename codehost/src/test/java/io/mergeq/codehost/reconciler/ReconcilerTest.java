@@ -529,6 +529,24 @@ class ReconcilerTest {
         assertThat(basesAtMerge).containsExactly(expectedRetargeted ? "main" : "branch-1");
     }
 
+    @Test
+    void mergedParentShowsItsLandingBeforeItsChildIsRetargetedOnlyIfThatKeepsFailing() {
+        InMemoryCodeHost.State child = openChild(false);
+        child.retargetFailureCount = OptionalSteps.MAX_LIMITED_ATTEMPT_COUNT;
+        queue.resolveChange(FIRST, LANDED);
+        pullRequest.open = false;
+        Reconciler reconciler = new Reconciler(host, queue, CONFIG);
+        for (int count = 0; count < OptionalSteps.MAX_LIMITED_ATTEMPT_COUNT; count++) {
+            assertThat(pullRequest.status.state()).isEqualTo(CommitStatus.State.PENDING);
+            assertThatThrownBy(() -> reconciler.reconcilePullRequest(
+                            1, host.readPullRequests(List.of(1L)).get(1L)))
+                    .hasMessage("bad gateway");
+        }
+        assertThat(pullRequest.status.description()).endsWith("will be repeated");
+        reconcileAfterFailover(1);
+        assertThat(queue.repository.deletedBranches).containsExactly("branch-1");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void childThatWasPushedDirectlyIsRetargetedIfPossibleAndEnded(boolean refusesRetargeting) {

@@ -57,7 +57,8 @@ final class ApiRouter {
     }
 
     /** Adds a route whose {@code handler} returns at once, with a future that completes when it has written the response. */
-    void addAsyncGet(String path, BiFunction<ApiCall, Context, CompletableFuture<Void>> handler, String... parameterNames) {
+    void addAsyncGet(
+            String path, BiFunction<ApiCall, Context, CompletableFuture<Void>> handler, String... parameterNames) {
         // Javalin answers HEAD with status 200 unless a route handles it.
         for (HandlerType method : List.of(HandlerType.GET, HandlerType.HEAD)) {
             routes.addHttpHandler(method, path, context -> {

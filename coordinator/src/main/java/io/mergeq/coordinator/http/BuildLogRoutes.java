@@ -42,7 +42,8 @@ final class BuildLogRoutes implements AutoCloseable {
                     BuildId build = call.getBuildId();
                     long offset = call.getLongParameter("offset", 0, 0, Long.MAX_VALUE);
                     return serveRead(new LogRead(context, build, offset, System.nanoTime()));
-                }), "offset");
+                }),
+                "offset");
     }
 
     @Override

@@ -24,7 +24,8 @@ record ChangeRoutes(QueueService service, ReadExecutor reads, EventWatcher watch
                         call,
                         id -> explanations
                                 .apply(id)
-                                .thenApply(found -> found.orElseThrow(() -> ChangeReader.createNotFoundError(id)))), "wait_ms");
+                                .thenApply(found -> found.orElseThrow(() -> ChangeReader.createNotFoundError(id)))),
+                "wait_ms");
         router.addPost("/v1/changes/{id}/cancel", this::cancelChange);
     }
 

@@ -17,7 +17,13 @@ record ChangeSearchRoutes(ReadExecutor reads, ChangeSearch search, Clock clock) 
         var reader = reads.batchReads(
                 "search", (Set<ChangeSearch.Request> requests) -> search.searchChanges(requests, clock.millis()));
         router.addRead(
-                "/v1/change-search", call -> reader.apply(parseRequest(call)).thenApply(Optional::orElseThrow), "query", "target", "state", "offset", "limit");
+                "/v1/change-search",
+                call -> reader.apply(parseRequest(call)).thenApply(Optional::orElseThrow),
+                "query",
+                "target",
+                "state",
+                "offset",
+                "limit");
     }
 
     private static ChangeSearch.Request parseRequest(ApiCall call) {

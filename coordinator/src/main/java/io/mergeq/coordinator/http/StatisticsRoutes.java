@@ -16,13 +16,17 @@ record StatisticsRoutes(ReadExecutor reads, StatisticsReporter reporter) {
                 reads.shareRead("statistics", reporter::computeStatistics);
         Function<TimeRange, CompletableFuture<Optional<QueueStatistics>>> ranges =
                 reads.batchReads("statistics-range", keys -> Maps.toMap(keys, reporter::computeStatistics));
-        router.addRead("/v1/statistics", call -> {
-            if (call.findParameter("since_ms") == null && call.findParameter("until_ms") == null) {
-                return latest.get();
-            }
-            long sinceMs = call.getLongParameter("since_ms", 0, 0, Long.MAX_VALUE);
-            long untilMs = call.getLongParameter("until_ms", Long.MAX_VALUE, sinceMs, Long.MAX_VALUE);
-            return ranges.apply(new TimeRange(sinceMs, untilMs)).thenApply(Optional::orElseThrow);
-        }, "since_ms", "until_ms");
+        router.addRead(
+                "/v1/statistics",
+                call -> {
+                    if (call.findParameter("since_ms") == null && call.findParameter("until_ms") == null) {
+                        return latest.get();
+                    }
+                    long sinceMs = call.getLongParameter("since_ms", 0, 0, Long.MAX_VALUE);
+                    long untilMs = call.getLongParameter("until_ms", Long.MAX_VALUE, sinceMs, Long.MAX_VALUE);
+                    return ranges.apply(new TimeRange(sinceMs, untilMs)).thenApply(Optional::orElseThrow);
+                },
+                "since_ms",
+                "until_ms");
     }
 }

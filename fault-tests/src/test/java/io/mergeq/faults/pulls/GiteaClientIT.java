@@ -109,7 +109,9 @@ class GiteaClientIT extends AbstractResponseFaultIT {
         administrator.sendJson("POST", "/orgs/wutong/repos", Map.of("name", "backend", "private", true));
         administrator.sendJson("POST", "/repos/wutong/backend/issues", Map.of("title", "Endpoint"));
         gitea.sendAsAdministrator(
-                "POST", "/issues/" + number + "/dependencies", Map.of("owner", "wutong", "repo", "backend", "index", 1));
+                "POST",
+                "/issues/" + number + "/dependencies",
+                Map.of("owner", "wutong", "repo", "backend", "index", 1));
         assertThat(findUnmetRequirement(createClient(), number).orElse("")).endsWith("account cannot read");
         administrator.sendJson("PATCH", "/repos/wutong/backend/issues/1", Map.of("state", "closed"));
         assertThat(findUnmetRequirement(createClient(), number)).isEmpty();
