@@ -548,8 +548,12 @@ class RevertedContentTest {
         assertThat(history.landBranch("child")).isEqualTo(edits);
     }
 
-    @Test
-    void refusesBranchOfLandingThatForcePushRemoved() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesBranchOfLandingThatForcePushRemoved(boolean mergesCommits) throws IOException {
+        if (mergesCommits) {
+            history.enableMergeCommits();
+        }
         String oldTip = remote.resolveRevision("main");
         history.landNewBranch("leak", "main", FEATURE);
         history.pushCommit("unrelated", "main", CHILD);

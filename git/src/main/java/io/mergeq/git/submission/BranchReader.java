@@ -8,6 +8,7 @@ import io.mergeq.git.GitResult;
 import io.mergeq.git.OutputLimitException;
 import io.mergeq.git.SquashedMessage;
 import java.util.List;
+import java.util.Optional;
 
 /** Reads the commits of fetched branches. */
 final class BranchReader {
@@ -48,20 +49,18 @@ final class BranchReader {
                 commits);
     }
 
-    /** Refuses {@code branch} if one of its commits could pass for a commit that mergeq has landed. */
-    void requireNoReservedTrailer(FetchedBranch branch) throws GitException {
-        String commit = git.runCommand(
+    /** Finds a commit of {@code branch} that could pass for a commit that mergeq has landed. */
+    Optional<String> findReservedTrailer(FetchedBranch branch) throws GitException {
+        return git.runCommand(
                         "rev-list",
                         "-1",
                         "-i",
                         "-E",
                         "--grep=" + SquashedMessage.RESERVED_TRAILER_REGEX,
                         branch.mainlineCommit() + ".." + branch.tip().id())
-                .getFirstLine();
-        if (!commit.isEmpty()) {
-            throw new InvalidBranchException(
-                    branch.name(), "has a Mergeq- trailer in the message of commit " + commit + "; remove that line");
-        }
+                .output()
+                .lines()
+                .findFirst();
     }
 
     private List<FetchedBranch.Commit> readCommits(String range, int maxCount) throws GitException {

@@ -171,9 +171,6 @@ public final class BranchSubmitter {
             return Optional.of(RequestAnswers.rejectContent("branch " + request.ref() + " is at "
                     + branch.tip().id() + ", not at expected_commit " + request.expectedCommit()));
         }
-        if (commitOptions.mergesCommits()) {
-            reader.requireNoReservedTrailer(branch);
-        }
         LandedChanges landed = readLandedChanges(state, branch);
         BranchStack stack = BranchStack.computeStack(
                 branch,
@@ -181,6 +178,9 @@ public final class BranchSubmitter {
                 pending.readQueue(view -> view.findRelatedChanges(branch, request.findBaseChangeId())),
                 landed,
                 state.rulesVersion());
+        if (commitOptions.mergesCommits()) {
+            requireNoReservedTrailer(branch, stack, landed);
+        }
         AcceptedBranch previous = stack.previous();
         if (previous != null && previous.change().commit().equals(branch.tip().id())) {
             return Optional.of(new SubmissionResult.Accepted(previous.getId()));
@@ -230,6 +230,18 @@ public final class BranchSubmitter {
             throw new IOException("the queue has not recorded the mainline's commit " + fetchedMainline + " yet");
         }
         return landed;
+    }
+
+    private void requireNoReservedTrailer(FetchedBranch branch, BranchStack stack, LandedChanges landed)
+            throws GitException {
+        Optional<String> commit = reader.findReservedTrailer(branch);
+        if (commit.isPresent()) {
+            // This refuses a landing that a force-push removed, for which the next remedy is wrong.
+            landed.createChange(branch.name(), stack);
+            throw new InvalidBranchException(
+                    branch.name(),
+                    "has a Mergeq- trailer in the message of commit " + commit.get() + "; remove that line");
+        }
     }
 
     private static String requireMainline(SubmissionLog.Read state) throws IOException {
