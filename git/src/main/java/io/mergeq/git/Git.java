@@ -29,7 +29,6 @@ public final class Git {
     private static final Set<Integer> KILLED_STATUSES = Set.of(129, 130, 137, 143);
 
     private static final List<String> FIXED_OPTIONS = List.of(
-            "--literal-pathspecs",
             "--no-replace-objects",
             "-c",
             "core.hooksPath=/dev/null",
@@ -183,6 +182,10 @@ public final class Git {
     ProcessBuilder createProcessBuilder(List<String> arguments) {
         List<String> command = new ArrayList<>(commandPrefix);
         command.add("git");
+        // The hooks of a local remote would inherit the option, and their patterns would match no file.
+        if (!arguments.get(0).equals("push")) {
+            command.add("--literal-pathspecs");
+        }
         command.addAll(FIXED_OPTIONS);
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());

@@ -103,7 +103,7 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
     public boolean canCreateCommit(String tip, List<Submission> otherChanges, long commitTimeS) throws GitException {
         mirror.fetchMainline();
         if (otherChanges.isEmpty()) {
-            hookCheck.writeProbe(tip, commitTimeS, /* addsFile= */ true);
+            hookCheck.writeProbe(tip, commitTimeS);
             return true;
         }
         return !createProbes(tip, otherChanges, commitTimeS).isEmpty();

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -238,11 +239,13 @@ class FailureIsolationTest {
         assertThat(queue.remote.listLandedChangeIds()).containsExactlyInAnyOrder("before", "bad", "after");
     }
 
-    @Test
-    void failsNothingWhileAHookCannotScanAnyFile() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "$(git diff --name-only $2 $3)", "$(git log -1 --format=%s $3)"})
+    void failsNothingWhileAHookCannotScanAnyFile(String quotedText) throws IOException {
         queue.remote.installHook(
                 "update",
-                "[ $1 != refs/heads/main ] || git diff --quiet $2 $3 || { echo 'scanner: connection refused'; exit 1; }");
+                "[ $1 != refs/heads/main ] || git diff --quiet $2 $3 || { echo \"cannot scan %s\"; exit 1; }"
+                        .formatted(quotedText));
         submitPassedChanges();
         runSteps(20);
         assertThat(queue.getView().getPendingChanges()).hasSize(3);
@@ -250,6 +253,22 @@ class FailureIsolationTest {
         queue.remote.installHook("update", "");
         queue.runLander();
         assertThat(queue.remote.listLandedChangeIds()).containsExactlyInAnyOrder("before", "bad", "after");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"src/file", "src/梧桐/a b.txt"})
+    void failsALoneChangeThatAHookDeclinesLikeTheFirstProbe(String acceptedPath) throws IOException {
+        queue.remote.pushToMainline(Map.of(acceptedPath, "1", "notes", "1"));
+        queue.runLander();
+        queue.remote.installHook("update", """
+                [ $1 = refs/heads/main ] || exit 0
+                git diff --quiet $2 $3 -- ':!src' || { echo 'only src may change'; exit 1; }
+                """);
+        queue.submitChange("bad", "x/notes", "1");
+        queue.runBuilds("bad");
+        queue.runLander();
+
+        queue.assertFailed("bad", FailureReason.PUSH_REJECTED, "only src may change");
     }
 
     @Test

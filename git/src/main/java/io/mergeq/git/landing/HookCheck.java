@@ -4,7 +4,6 @@ import com.google.common.base.Ascii;
 import io.mergeq.config.LandingConfig;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.git.CommitOptions;
-import io.mergeq.git.CommitWriter;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
@@ -16,13 +15,11 @@ import java.util.regex.Pattern;
  * Finds out whether the remote declined a landing for its commits, or declines every update of the branch. Only a probe that it
  * accepts shows the former, because a hook may use any words for either.
  *
- * <p>It pushes a probe commit that repeats the author and message of the tip. The probe adds one small file or, if a hook declines
- * that in other words, changes nothing. The same atomic push creates two refs that cannot both exist, so the remote runs its hooks and then
+ * <p>It pushes {@link HookProbes}. The same atomic push creates two refs that cannot both exist, so the remote runs its hooks and then
  * updates nothing.
  */
 public final class HookCheck {
     private static final String CONFLICTING_REF = "refs/mergeq/hook-check";
-    private static final String PROBE_FILE = "mergeq-hook-check.txt";
 
     /** Matches commit ids, request ids, counts and times, which differ between two refusals for one cause. */
     private static final Pattern VARIABLE_WORD = Pattern.compile("\\b([0-9a-fA-F]{4,}|\\w*\\d\\w*)\\b");
@@ -34,25 +31,26 @@ public final class HookCheck {
     private static final List<Boolean> PUSHES_LANDING = List.of(false, true, true, false, false, false);
 
     private final Mirror mirror;
-    private final CommitWriter writer;
+    private final HookProbes probes;
 
     public HookCheck(Mirror mirror, CommitOptions options) {
-        this.writer = new CommitWriter(mirror, options);
+        this.probes = new HookProbes(mirror, options);
         this.mirror = mirror;
+    }
+
+    /** Writes the first probe on {@code tipCommit}. */
+    public String writeProbe(String tipCommit, long commitTimeS) throws GitException {
+        return probes.writeProbe(tipCommit, commitTimeS);
     }
 
     /** Returns what probes show about the cause of {@code refusal}. */
     IntentOutcome.Kind classifyRefusal(LandingIntent intent, String branchRef, PushRefusal refusal)
             throws GitException {
-        String probe = writeProbe(intent.baseCommit(), intent.commitTimeS(), /* addsFile= */ true);
-        PushRefusal probeResult = runHooks(probe, branchRef);
-        // A hook that cannot examine any file, because its scanner is down, would still accept an empty commit.
-        if (!isAccepted(probeResult, refusal) && !isSameRefusal(probeResult, refusal)) {
-            probe = writeProbe(intent.baseCommit(), intent.commitTimeS(), /* addsFile= */ false);
-            probeResult = runHooks(probe, branchRef);
-        }
-        if (!isAccepted(probeResult, refusal)) {
-            return IntentOutcome.Kind.REMOTE_ERROR;
+        String probe = writeProbe(intent.baseCommit(), intent.commitTimeS());
+        if (!isAccepted(runHooks(probe, branchRef), refusal)) {
+            return isDeclinedUnlikeCopies(intent, branchRef, refusal)
+                    ? IntentOutcome.Kind.DECLINED
+                    : IntentOutcome.Kind.REMOTE_ERROR;
         }
         if ((refusal.isDeclinedByHook()
                         && !namesGeneralCause(refusal, intent.baseCommit() + ".." + intent.getTipCommit()))
@@ -62,10 +60,22 @@ public final class HookCheck {
         return refusal.isDeclinedByHook() ? IntentOutcome.Kind.REMOTE_ERROR : IntentOutcome.Kind.INCONCLUSIVE;
     }
 
-    /** Returns whether the remote always declines the commits of {@code intent}, and always accepts one of {@code probes}. */
-    public boolean isDeclinedUnlike(LandingIntent intent, String branchRef, List<String> probes) throws GitException {
+    /** Returns whether the remote always declines the commits of {@code intent}, and always accepts one of {@code commits}. */
+    public boolean isDeclinedUnlike(LandingIntent intent, String branchRef, List<String> commits) throws GitException {
         PushRefusal refusal = runHooks(intent.getTipCommit(), branchRef);
-        for (String probe : probes) {
+        for (String probe : commits) {
+            if (isAccepted(runHooks(probe, branchRef), refusal)) {
+                return followsCommits(intent, branchRef, refusal, probe);
+            }
+        }
+        return false;
+    }
+
+    /** A hook may decline the first probe for its path or content, so this tries files like those that it has accepted. */
+    private boolean isDeclinedUnlikeCopies(LandingIntent intent, String branchRef, PushRefusal refusal)
+            throws GitException {
+        for (HookProbes.Sample sample : probes.listSamples(intent.baseCommit())) {
+            String probe = probes.writeCopy(intent.baseCommit(), intent.commitTimeS(), sample);
             if (isAccepted(runHooks(probe, branchRef), refusal)) {
                 return followsCommits(intent, branchRef, refusal, probe);
             }
@@ -90,26 +100,6 @@ public final class HookCheck {
         return probeResult.isRejectedByRemote()
                 && !probeResult.isDeclinedByHook()
                 && !probeResult.status().equals(refusal.status());
-    }
-
-    /** Writes a commit on {@code tipCommit} with its author and message. */
-    public String writeProbe(String tipCommit, long commitTimeS, boolean addsFile) throws GitException {
-        Git git = mirror.getGit();
-        List<String> tip = git.runCommand("log", "-1", "-z", "--format=%T%x00%an <%ae>%x00%B", tipCommit)
-                .splitFields();
-        String tree = addsFile ? addProbeFile(git, tip.get(0)) : tip.get(0);
-        String author = tip.get(1) + " " + commitTimeS + " +0000";
-        return writer.writeCommit(tree, List.of(tipCommit), author, commitTimeS, tip.get(2));
-    }
-
-    /** Quoted names are ASCII, so one that is not UTF-8 keeps its bytes. */
-    private static String addProbeFile(Git git, String tree) throws GitException {
-        String blob = git.runWithInput("A probe of the hooks.\n", "hash-object", "-w", "--stdin")
-                .getFirstLine();
-        String entries =
-                git.runCommand("-c", "core.quotePath=true", "ls-tree", tree).output();
-        return git.runWithInput(entries + "100644 blob " + blob + "\t" + PROBE_FILE + "\n", "mktree")
-                .getFirstLine();
     }
 
     private PushRefusal runHooks(String commit, String branchRef) throws GitException {
