@@ -93,7 +93,8 @@ rule 5 failed 2 changes, and 228 landed.
 | 13 | A reverted commit: 6 that a restore had lost, 6 partly applied again, and 1 below a landed one |
 | 1 | Two pending parents, as in release 0.4 |
 
-No branch was refused for a new reason unless it had a merge, or a reverted or removed commit.
+No branch was refused for a new reason unless it had a merge, or a reverted or removed commit. These figures predate the
+[records of removed commits](bug-git-removed-direct-push-lands-again.md), which affect only a queue that has had a force-push or a restore.
 
 On three coordinators whose leader was killed, stopped and paused during pushes, two runs of 90 s landed 55 changes correctly. So did
 a rolling upgrade from 7c3a4259 with 42 landings, and a restore of its backup. With all six rules, a run of 100 s landed 45 changes
