@@ -20,5 +20,18 @@ If it fails there twice, the new command decides. Such a change gains nothing by
 | Let the lander require the repair's jobs while the mainline is broken | Other changes would get verdicts from jobs that may never land |
 
 Test: `JobRepairTest`. A model, as reviewer, found that the first version kept `MERGEQ_CHANGE_ID` in that run, so a change could remove a job that examines changes.
-Cost: up to four commands in one such build. A worker on which only that job is broken also lets its repair pass. A job whose labels no worker has never runs, so its repair needs such a worker or a direct push.
-Waiving such a job was rejected, because a platform that is merely down looks the same. Expected failure: `known-bugs/builds-repair-of-unstaffed-job.py`.
+Cost: up to four commands in one such build. A worker on which only that job is broken also lets its repair pass.
+
+## A job whose labels no worker has
+It never runs, so its repair waits. The queue cannot waive it safely. Take two clusters with the same log and the same change, which removes a job. In one, the label is misspelled. In the other,
+the job guards `jobs.yaml`, and its only worker is down. Any rule gives both the same result, and landing is wrong in the second.
+
+| Rejected by reasoning | Problem |
+| --- | --- |
+| Waive the job after a timeout | An outage of that length lands a change that the job rejects |
+| Waive it if no worker has ever had the labels | A new cluster, or a new platform, looks the same until its first worker connects |
+| Run it on any worker | A job for another platform fails there with and without the change, and so counts as broken |
+| Refuse an edit that adds such a label | It misses a direct push and a retired platform, and fails a valid change while workers restart |
+
+Only the operator knows which case it is, and says so by giving the labels to a worker. With `labels: [default, defualt]` and a restart of that worker, the waiting repair landed on a real cluster.
+No direct push is needed. Expected failure: `known-bugs/builds-repair-of-unstaffed-job.py`.
