@@ -15,6 +15,8 @@ Models, as tester and as reviewer, compared the rewritten scripts with Bash.
 `read line < <(a)` is still accepted, because it is the usual way to parse a program's output.
 
 The first version of the `exit` fix put `&&` after the inserted call. That turned `set -e` off in the substitutions of its arguments, which `ShellScriptPropertyTest` found.
+The second chose the status by arithmetic, which reads `null` or an empty value as 0. A model, as reviewer, landed a defect with `exit "$(jq .failures report.json)"`.
+`ShellScriptTest.exitsWithTheStatusOfPlainBash` now compares such operands.
 
 **Tests.** `ShellScriptTest` has each row. The property test reads `<(...)` with `od` instead of `head`, and two of its templates name their first job in a `kill`, so that they are still accepted.
 

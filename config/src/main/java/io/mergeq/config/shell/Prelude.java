@@ -127,7 +127,8 @@ final class Prelude {
             };
             mergeq_start_exit() { mergeq_statuses[BASHPID]=$?; return "${mergeq_statuses[BASHPID]}"; };
             mergeq_exit() {
-              local mq_status=${1-$?} mq_first=${mergeq_statuses[BASHPID]-};
+              local mq_status=$? mq_first=${mergeq_statuses[BASHPID]-};
+              [ "${1-}" != -- ] || shift; mq_status=${1-$mq_status};
               if [ -n "$mq_first" ] && [ "${1-0}" = 0 ]; then mq_status=$mq_first; [ "$mq_first" != 0 ] || mergeq_wait_for_jobs remaining || mq_status=$?; fi;
               mergeq_status=$mq_status;
             };
@@ -137,7 +138,7 @@ final class Prelude {
             """;
 
     /** Follows a call of {@code mergeq_exit} or {@code mergeq_exec}, which does not run if a redirection fails. */
-    static final String EXIT = "; exit \"$(($? ? $? : mergeq_status))\"";
+    static final String EXIT = "; [ $? = 0 ] || exit 1; exit \"$mergeq_status\"";
 
     static final String TEXT =
             ("set -e -o pipefail; " + STATUS_FUNCTIONS + JOB_FUNCTIONS + EXIT_FUNCTIONS).replaceAll("\\s+", " ");

@@ -172,10 +172,10 @@ final class ScriptEditor {
         command.bodies().forEach(body -> editBlock(body, bodyContext));
         command.nestedScript().ifPresent(script -> editNestedScript(script, context));
         List<String> arguments = command.getArguments();
-        if (command.hasName("exit") || (command.hasName("exec") && !arguments.isEmpty())) {
+        boolean endsShell = command.hasName("exit") || (command.hasName("exec") && !arguments.isEmpty());
+        if (endsShell) {
             int nameStart = command.words().get(0).start();
             wrapRange(nameStart, nameStart, "mergeq_", "");
-            wrapRange(command.start(), command.end(), "{ ", Prelude.EXIT + "; }");
         } else if (command.hasName(".", "source") && !arguments.isEmpty()) {
             searchWorkingDirectory(command.words().get(command.words().size() - arguments.size()));
         } else if (command.kind() == Command.Kind.FUNCTION_DEFINITION
@@ -189,6 +189,9 @@ final class ScriptEditor {
         if (substitutionDepth > 0 && command.hasHereDocument()) {
             // In a substitution, Bash 5.2 drops the next ';' after a here-document, unless a redirection comes first.
             wrapRange(command.start(), command.end(), "{ ", REPEAT_STATUS + " >&1; }");
+        }
+        if (endsShell) {
+            wrapRange(command.start(), command.end(), "{ ", Prelude.EXIT + "; }");
         }
     }
 

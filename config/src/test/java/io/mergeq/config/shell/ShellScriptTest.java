@@ -263,6 +263,32 @@ class ShellScriptTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "exit \"$(echo null)\"",
+                "exit \"$unset\"",
+                "code=FAILED; exit $code",
+                "exit 08",
+                "exit -- 0",
+                "exit -- 3",
+                "exit 1+1",
+                "false || exit",
+                "(exit 3) || exit $unset",
+                "set +e; exit 0 >/nonexistent/file",
+                "trap 'exit \"$unset\"' EXIT",
+                "trap true EXIT; exit none",
+                "x=$(exec cat <<END\na\nEND\n); test $x = a",
+                "x=$(exit 3 <<END\na\nEND\n)"
+            })
+    void exitsWithTheStatusOfPlainBash(String command) throws Exception {
+        Process plainShell = new ProcessBuilder("bash", "--posix", "-ec", command)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+
+        assertThat(runCommand(command)).isEqualTo(plainShell.waitFor());
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"PIPE", "TERM"})
     void failsIfAJobDiesOfASignalFromElsewhere(String signal) throws Exception {
         assertThat(runCommand("sh -c 'kill -" + signal + " $$' & wait")).isGreaterThan(128);
