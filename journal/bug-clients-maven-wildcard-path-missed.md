@@ -6,4 +6,7 @@ A model, as tester, landed a file that a root POM checks as `**/*.sql`, and one 
 
 **Fix.** A build includes the aggregators above its modules, which adds no conflict. A pattern counts if the same resource or plugin configuration names a parent directory of the module.
 
-**Tests.** `RecipesIT.mavenGraphHasAModuleThatASettingNamesByItsPath`, and the selection in `mavenGraphHasInheritedAndIndirectDependencies`.
+A model, as reviewer, found two regressions. An aggregator that assembles all modules' jars failed every partial build, so a failure in such an aggregator now repeats the build with all modules.
+And Surefire's `**/*Test.java` beside a system property with the root made all modules conflict, so the settings of a test process name no base.
+
+**Tests.** `RecipesIT.mavenGraphHasAModuleThatASettingNamesByItsPath`, `mavenBuildsAllModulesIfAnAggregatorFailsWithoutThem`, and the selection in `mavenGraphHasInheritedAndIndirectDependencies`.

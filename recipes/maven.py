@@ -255,29 +255,34 @@ def list_error_locations(line: str) -> list[str]:
 
 def build_targets(names: list[str] | None, arguments: list[str]) -> int:
     selection = []
-    if names is not None:
-        # A plugin of an aggregator can check the files of the modules below it.
-        names = [name for name in read_modules() if any(Path(other).is_relative_to(name) for other in names)]
+    aggregators: set[str] = set()
     if names is not None and len(find_reachable(names, list_dependencies)) < len(read_modules()):
         add_transitive_ids(arguments)
-    # --also-make ignores the modules that a plugin's settings name, or that an artifact from a Maven repository uses.
-    if names is not None and len(required := find_reachable(names, list_dependencies)) < len(read_modules()):
-        pom_files = sorted(str(path) for name in required for path in read_modules()[name].pom_files)
-        selection = ["--projects", ",".join(f"./{path}" for path in pom_files), "--also-make"]
+        # A plugin of an aggregator can check the files of the modules below it.
+        aggregators = {name for name in read_modules() if any(Path(other).is_relative_to(name) for other in names)}
+        aggregators -= find_reachable(names, list_dependencies)
+        # --also-make ignores the modules that a plugin's settings name, or that an artifact from a Maven repository uses.
+        if len(required := find_reachable([*names, *aggregators], list_dependencies)) < len(read_modules()):
+            pom_files = sorted(str(path) for name in required for path in read_modules()[name].pom_files)
+            selection = ["--projects", ",".join(f"./{path}" for path in pom_files), "--also-make"]
     command = [*get_maven_command(), *selection, *arguments, "verify"]
-    has_inactive_module = False
+    needs_all_modules = False
 
     def scan_line(line: str) -> list[str]:
-        nonlocal has_inactive_module
-        has_inactive_module |= "Could not find the selected project in the reactor" in line
+        nonlocal needs_all_modules
+        # Maven refuses the name of a module that belongs to an inactive profile.
+        needs_all_modules |= "Could not find the selected project in the reactor" in line
         if failure := FAILED_PROJECT.search(line):
             for name in find_modules(failure[1]):
-                report_failed_target(name)
+                if selection and name in aggregators:
+                    # It may use the output of a module that was not selected.
+                    needs_all_modules = True
+                else:
+                    report_failed_target(name)
         return list_error_locations(line) if "[ERROR]" in line else []
 
     status = run_tool(command, ".", scan_line)
-    # Maven refuses the name of a module that belongs to an inactive profile. The whole reactor is built instead.
-    return build_targets(None, arguments) if has_inactive_module and selection else status
+    return build_targets(None, arguments) if needs_all_modules and selection else status
 
 
 if __name__ == "__main__":

@@ -34,6 +34,8 @@ OWN_SUBDIRECTORIES = {
 }
 # Their paths are handled as modules and parents, or are no paths in the repository.
 IGNORED_TAGS = ("}module", "}subproject", "}relativePath", "}name", "}description", "}connection", "}developerConnection")
+# These pass a directory to a test or program, and are no base of a pattern.
+PROCESS_TAGS = ("systemPropertyVariables", "systemProperties", "environmentVariables", "argLine", "workingDirectory")
 SEPARATOR = re.compile(r"""[\s,;:="']+""")
 UNKNOWN_BASE = re.compile(r"\$\{[^}]*\}/")
 MAX_EXPANSION_COUNT = 100
@@ -114,7 +116,8 @@ def list_file_sets(project: ElementTree.Element) -> list[tuple[set[str], set[str
     """Returns the values and the patterns of each resource or plugin configuration that includes a pattern with a leading wildcard."""
     file_sets = []
     for scope in (element for tag in ("configuration", "resource", "testResource") for element in project.iterfind(f".//{{*}}{tag}")):
-        items = (item for element in scope.iter() for item in [(element.tag, element.text or ""), *element.attrib.items()])
+        ignored = {element for tag in PROCESS_TAGS for setting in scope.iterfind(f".//{{*}}{tag}") for element in setting.iter()}
+        items = (item for element in set(scope.iter()) - ignored for item in [(element.tag, element.text or ""), *element.attrib.items()])
         words = {word for name, value in items if "exclude" not in name.lower() for word in SEPARATOR.split(value.replace("\\", "/"))}
         if patterns := {word for word in words if "/" in word and re.search(r"[*?]", word.split("/")[0])}:
             file_sets.append((words - patterns, patterns))

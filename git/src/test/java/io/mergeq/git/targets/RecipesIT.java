@@ -219,7 +219,7 @@ class RecipesIT {
                 "root",
                 "<url>https://example.com/${site}/libs/money/</url><modules><module>libs/money</module><module>apps/app</module><module>apps/other</module></modules>"
                         + "<properties><main.basedir>${project.basedir}/../..</main.basedir><loop>a/${loop}</loop></properties>"
-                        + "<build><includes>**/*.java</includes><output>${project.build.directory}/${name}</output><report>../${project.artifactId}/a.xml</report></build>");
+                        + "<build><configuration><includes>**/*.java</includes><argLine>-Droot=${main.basedir}</argLine></configuration><output>${project.build.directory}/${name}</output><report>../${project.artifactId}/a.xml</report></build>");
         writePom("libs/money", "money", parent);
         writePom("apps/other", "other", parent);
         writePom("apps/app", "app", parent + "<build><configuration>" + setting + "</configuration></build>");
@@ -319,6 +319,24 @@ class RecipesIT {
 
         writeFile("mvnw", "#!/bin/sh\nexit 1\n");
         assertThat(listAffectedTargets("maven", "money/src/A.java")).containsExactlyInAnyOrder("money", "app", "plain");
+    }
+
+    @Test
+    void mavenBuildsAllModulesIfAnAggregatorFailsWithoutThem() throws Exception {
+        writePom(".", "root", "<modules><module>store</module><module>app</module></modules>");
+        writePom("store", "store", "");
+        writePom("app", "app", "");
+        writeFile("mvnw", """
+                #!/bin/sh
+                case $* in *./pom.xml*) echo '[ERROR] Failed to execute goal a on project root: no jar'; exit 1;; esac
+                echo "ran $*"
+                """);
+        assertThat(directory.resolve("mvnw").toFile().setExecutable(true)).isTrue();
+
+        assertBuildStatus("maven", "store", 0);
+
+        assertThat(outputDirectory.resolve("output")).content().endsWith("ran --batch-mode verify\n");
+        assertThat(outputDirectory.resolve("failed-targets")).doesNotExist();
     }
 
     private void writeRepositoryPom(String artifactId, String content) throws IOException {
