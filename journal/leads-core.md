@@ -23,6 +23,7 @@ Each named test of a newly fixed suspicion fails on 98e4f8d1.
 | An urgent child releases its held parent without a backoff | By reading, harmless: the parent's next failure clears that urgency |
 | Discarded merge failures use up the discards for outages | No: only failed commands count |
 | On an overloaded queue, defective changes cycle as `prerequisite_held` | [Real, and fixed](bug-verdict-defects-cycle-through-holds.md) |
+| A pass of only ignored paths runs nothing, and makes a broken worker trusted | True by reading, and not run. A wrong verdict needs a second broken worker or a flake. The queue cannot know what a build ran |
 | A change that hangs gets a split baseline | [Real, and fixed](bug-verdict-hang-taken-for-slowdown.md) |
 | The check that ends a timeout of `*` can name a target that never landed | By reading, true and harmless: such a target must not fail a build, and any pass ends that fault |
 

@@ -211,6 +211,7 @@ class WaitExitTest {
         farm.runMinutes(40);
 
         assertThat(farm.listChanges(FinalState.FAILED)).hasSize(12);
+        assertThat(farm.queue.getLastBuildId()).isLessThan(100);
     }
 
     @ParameterizedTest
