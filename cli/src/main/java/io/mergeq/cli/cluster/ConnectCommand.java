@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -73,7 +74,7 @@ public final class ConnectCommand implements Callable<Integer> {
     }
 
     private List<SetupRequirement.Result> evaluateRequirements(
-            CoordinatorConfig coordinator, RepositoryConfig repository, SetupRecord setup) {
+            CoordinatorConfig coordinator, RepositoryConfig repository, SetupRecord setup) throws IOException {
         CodeHostConfig codeHost = repository.codeHost().orElseThrow();
         Optional<Token> administratorToken = administratorTokenFile.map(
                 file -> ConnectOptions.readToken("--admin-token-file", file).token());
@@ -89,12 +90,13 @@ public final class ConnectCommand implements Callable<Integer> {
                     .flatMap(RepositoryConfig::codeHost)
                     .filter(stored -> !stored.isShadow())
                     .isPresent();
-            return SetupRequirement.evaluateAll(
+            Supplier<List<SetupRequirement.Result>> evaluation = () -> SetupRequirement.evaluateAll(
                     host.listSetupRequirements(
                             administratorToken,
                             omitsWebhooks ? List.of() : listWebhookUrls(coordinator, codeHost.publicUrl())),
                     !checksOnly,
                     change -> setup.addChange(codeHost, change, wasLive));
+            return checksOnly ? evaluation.get() : setup.runSetup(codeHost, evaluation);
         } catch (CodeHostException e) {
             throw createAccessError(codeHost.repository() + " on " + codeHost.url(), e);
         }

@@ -51,6 +51,7 @@ public final class DisconnectCommand implements Callable<Integer> {
                     .flatMap(repository -> repository.codeHost().stream())
                     .findFirst();
             SetupRecord setup = new SetupRecord(directory);
+            setup.recordInterruption();
             List<SetupRecord.Entry> entries = setup.readEntries();
             boolean isConnected = host.isPresent() || cluster.isReconfiguring();
             if (!isConnected && entries.isEmpty()) {

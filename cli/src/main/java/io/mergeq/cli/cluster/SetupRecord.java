@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The file with the modifications that {@code mergeq connect} made on code hosts, oldest first. It exists even if that command failed. */
 record SetupRecord(ClusterDirectory directory) {
@@ -45,6 +47,30 @@ record SetupRecord(ClusterDirectory directory) {
             PrivateFiles.replaceFile(
                     getFile(), Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(entries));
         }
+    }
+
+    /** Runs {@code setup}. A modification is recorded only after its request, so a process that is killed meanwhile can omit one. */
+    <T> T runSetup(CodeHostConfig host, Supplier<T> setup) throws IOException {
+        recordInterruption();
+        PrivateFiles.replaceFile(getMarkerFile(), host.getRepositoryApiUrl());
+        try {
+            return setup.get();
+        } finally {
+            Files.delete(getMarkerFile());
+        }
+    }
+
+    /** Adds {@link #UNRECORDED_CHANGES} if an earlier {@link #runSetup} has not ended. */
+    void recordInterruption() throws IOException {
+        if (Files.exists(getMarkerFile())) {
+            Entry entry = new Entry(Files.readString(getMarkerFile()), UNRECORDED_CHANGES);
+            writeEntries(Stream.concat(Stream.of(entry), readEntries().stream()).toList());
+            Files.delete(getMarkerFile());
+        }
+    }
+
+    private Path getMarkerFile() {
+        return directory.root().resolve("connecting");
     }
 
     /** Appends {@code change}. {@code wasLive} says whether the cluster already landed pull requests of {@code host}. */

@@ -367,6 +367,19 @@ class ClusterCommandTest {
     }
 
     @Test
+    void interruptedConnectionIsRecordedOnce() throws IOException {
+        Files.writeString(root.resolve("connecting"), "https://a.invalid/repository");
+        SetupRecord setup = new SetupRecord(new ClusterDirectory(root));
+
+        setup.recordInterruption();
+        setup.recordInterruption();
+
+        assertThat(setup.readEntries())
+                .map(entry -> entry.change().description())
+                .containsExactly(SetupRecord.UNRECORDED_CHANGES.description());
+    }
+
+    @Test
     void interruptedCreationIsRepeated() throws IOException {
         ClusterDirectory directory = new ClusterDirectory(root);
         directory.beginCreation();

@@ -229,6 +229,19 @@ class DamagedStorageTest extends ClusterFixture {
     }
 
     @Test
+    void damagedIdentityIsRepairedFromItsCopy() throws IOException {
+        TestNode node = startCluster(1);
+        cluster.stopAllNodes();
+        Path identity = cluster.getDirectory(node.id()).resolve("identity");
+        String expected = Files.readString(identity);
+        Files.writeString(identity, "damaged");
+
+        StorageIdentity.claimDirectory(identity.getParent(), node.transport().getOptions());
+
+        assertThat(identity).hasContent(expected);
+    }
+
+    @Test
     void majorityWithTruncatedLogsWaits() throws IOException {
         assertMajorityWaits(nodeId -> damageFile(nodeId, ".log"));
     }
