@@ -528,5 +528,11 @@ These ran on `98e4f8d1` with seed 1, in every mode, beside other clusters at a l
 
 `fault-tests/run git` failed on that commit, because [a hanging change got no verdict](bug-verdict-hang-gets-no-verdict-under-faults.md), and passed once after the fix. On release 0.4 it had failed because a hold reversed a conflict.
 
-The run with 1,000 workers has not been repeated. A rehearsal on one machine, with 10 workers and an hour of `peak` at speedup 30, drained and passed `verify --strict`
-through a leader's kill, the loss of one worker and 20 s without a quorum.
+### Many workers on one machine
+
+`c6c6f4f3` replayed an hour of `scale-10x`, seed 43, at speedup 15 on 300 worker processes. With the coordinators and the client they had 9 cores, at a load of 160 to 330, and used about 40 GB.
+More would have fit on an idle machine. They took 132 s to start. The leader was killed for about 30 s, 30 workers were killed for good, and two coordinators were paused for 20 s.
+
+- The queue drained after 467 s. Of 12,021 changes, 11,232 landed, 674 failed and 115 were cancelled. None was falsely rejected.
+- `mergeq verify --strict` exited with status 0, over 149,475 events, 33,314 responses and 48,817 builds, of which at most 8,000 ran at once.
+- An acknowledgement took 171 ms at p50 and 11.3 s at p99.
