@@ -7,6 +7,7 @@ A second reader, also a model, had found the opposite case: a lone change waited
 they are equal for a fixed message, so they show nothing.
 
 **Fix.** The empty probe and that comparison are gone. Every probe adds a new blob. If the first is declined, `HookProbes` copies up to four small files of the latest 20 commits, each in its own directory and with its extension.
+Only files with an extension of the change's own are copied: a second reader, a model, showed that a scanner that skips `*.md` accepted such a copy during its outage.
 An accepted copy counts only if six further pushes rule out a rate limit.
 
 | Option | Outcome |
@@ -14,6 +15,8 @@ An accepted copy counts only if six further pushes rule out a rate limit.
 | Mask the paths before the comparison | Not built. A quoted subject or author would still differ, and a path rule that names the file would no longer fail a lone change |
 | Revert the tip, or copy a file unchanged | Not built. A scanner that skips deletions or known blobs would accept it during its outage |
 
-**Tests.** `FailureIsolationTest.failsNothingWhileAHookCannotScanAnyFile` and `failsALoneChangeThatAHookDeclinesLikeTheFirstProbe`. Both testers' scripts pass on a real cluster.
+**Limit.** A hook that accepts a probe or another change, and keeps declining this one, looks exactly like a rule against it. So a scanner's outage still fails a change if the scanner skips the files that were accepted.
+
+**Tests.** `FailureIsolationTest.failsNothingWhileAHookCannotScanAnyFile`, `failsNoLoneChangeWhileAHookAcceptsOnlyAFileTypeThatItDoesNotScan` and `failsALoneChangeThatAHookDeclinesLikeTheFirstProbe`. Both testers' scripts pass on a real cluster.
 
 **Cost.** Each retry during a freeze makes up to five probe pushes instead of two. A lone change whose hook declines all probes waits, with the hook's message in `mergeq status`, until another change is pending.

@@ -256,7 +256,7 @@ class FailureIsolationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"src/file", "src/梧桐/a b.txt"})
+    @ValueSource(strings = {"src/file", "src/梧桐/a b"})
     void failsALoneChangeThatAHookDeclinesLikeTheFirstProbe(String acceptedPath) throws IOException {
         queue.remote.pushToMainline(Map.of(acceptedPath, "1", "notes", "1"));
         queue.runLander();
@@ -269,6 +269,23 @@ class FailureIsolationTest {
         queue.runLander();
 
         queue.assertFailed("bad", FailureReason.PUSH_REJECTED, "only src may change");
+    }
+
+    @Test
+    void failsNoLoneChangeWhileAHookAcceptsOnlyAFileTypeThatItDoesNotScan() throws IOException {
+        queue.remote.pushToMainline(Map.of("docs/guide.md", "1"));
+        queue.runLander();
+        queue.remote.installHook("update", """
+                [ $1 = refs/heads/main ] || exit 0
+                git diff --quiet $2 $3 -- ':!*.md' || { echo 'scanner: connection refused'; exit 1; }
+                """);
+        queue.submitChange("valid", "x/Main.java", "1");
+        queue.runBuilds("valid");
+        runSteps(8);
+
+        queue.remote.installHook("update", "");
+        queue.runLander();
+        queue.assertLanded("valid");
     }
 
     @Test

@@ -74,7 +74,7 @@ public final class HookCheck {
     /** A hook may decline the first probe for its path or content, so this tries files like those that it has accepted. */
     private boolean isDeclinedUnlikeCopies(LandingIntent intent, String branchRef, PushRefusal refusal)
             throws GitException {
-        for (HookProbes.Sample sample : probes.listSamples(intent.baseCommit())) {
+        for (HookProbes.Sample sample : probes.listSamples(intent.baseCommit(), intent.getTipCommit())) {
             String probe = probes.writeCopy(intent.baseCommit(), intent.commitTimeS(), sample);
             if (isAccepted(runHooks(probe, branchRef), refusal)) {
                 return followsCommits(intent, branchRef, refusal, probe);

@@ -55,10 +55,33 @@ final class HookProbes {
         return writeCommit(tipCommit, commitTimeS, sample.copyPath(), content + "\n");
     }
 
-    /** Returns small files that the latest commits up to {@code tipCommit} added or modified, each of another directory. */
-    List<Sample> listSamples(String tipCommit) throws GitException {
-        Git git = mirror.getGit();
-        String entries = git.runCommand(
+    /**
+     * Returns small files that the latest commits up to {@code tipCommit} added or modified, each of another directory. Each has the
+     * extension of a file that {@code declinedCommit} changes, because a hook may not scan other types.
+     */
+    List<Sample> listSamples(String tipCommit, String declinedCommit) throws GitException {
+        Set<String> extensions = new HashSet<>();
+        Matcher declinedEntry = readEntries(tipCommit + ".." + declinedCommit);
+        while (declinedEntry.find()) {
+            extensions.add(getExtension(declinedEntry));
+        }
+        List<Sample> samples = new ArrayList<>();
+        Set<String> directories = new HashSet<>();
+        Matcher entry = readEntries(tipCommit);
+        while (directories.size() < MAX_SAMPLE_COUNT && entry.find()) {
+            String directory = entry.group("directory");
+            String blob = entry.group("blob");
+            if (extensions.contains(getExtension(entry)) && directories.add(directory) && isSmall(blob)) {
+                samples.add(new Sample(blob, directory + "mergeq_hook_check_" + entry.group("name")));
+            }
+        }
+        return samples;
+    }
+
+    /** Returns a matcher of the files that the latest commits of {@code range} added or modified. */
+    private Matcher readEntries(String range) throws GitException {
+        return RAW_ENTRY.matcher(mirror.getGit()
+                .runCommand(
                         "-c",
                         "core.quotePath=true",
                         "log",
@@ -69,20 +92,16 @@ final class HookProbes {
                         "--no-abbrev",
                         "--no-renames",
                         "--diff-filter=AM",
-                        tipCommit)
-                .output();
-        List<Sample> samples = new ArrayList<>();
-        Set<String> directories = new HashSet<>();
-        Matcher entry = RAW_ENTRY.matcher(entries);
-        while (directories.size() < MAX_SAMPLE_COUNT && entry.find()) {
-            String directory = entry.group("directory");
-            String blob = entry.group("blob");
-            if (directories.add(directory)
-                    && Long.parseLong(git.runCommand("cat-file", "-s", blob).getFirstLine()) <= MAX_SAMPLE_BYTES) {
-                samples.add(new Sample(blob, directory + "mergeq_hook_check_" + entry.group("name")));
-            }
-        }
-        return samples;
+                        range)
+                .output());
+    }
+
+    private static String getExtension(Matcher entry) {
+        return com.google.common.io.Files.getFileExtension(entry.group("name").replace("\"", ""));
+    }
+
+    private boolean isSmall(String blob) throws GitException {
+        return Long.parseLong(mirror.getGit().runCommand("cat-file", "-s", blob).getFirstLine()) <= MAX_SAMPLE_BYTES;
     }
 
     private String writeCommit(String tipCommit, long commitTimeS, String path, String content) throws GitException {
