@@ -5,9 +5,12 @@ import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.attribution.AttributionCheck;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.mainline.QueueMode;
@@ -18,7 +21,9 @@ import io.mergeq.git.submission.AcceptedBranch;
 import io.mergeq.git.targets.GraphEdit;
 import io.mergeq.git.targets.Target;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -29,14 +34,42 @@ import java.util.stream.Stream;
  */
 final class AddedDependencies {
     private final QueueStore store;
+    private final Map<BuildId, ChangeSpec> runningChecks = new HashMap<>();
+
+    /** The checks that have timed out on the targets of each undecided change that adds inputs. */
+    private final Map<ChangeId, Integer> timeoutCounts = new HashMap<>();
 
     AddedDependencies(QueueStore store) {
         this.store = store;
     }
 
+    void observeEvent(QueueEvent event) {
+        if (event instanceof QueueEvent.BuildFunded funded
+                && funded.build().kind() == BuildKind.MAINLINE_CHECK
+                && hasRepository()) {
+            Build check =
+                    store.getView().getLedger().findChargedBuild(funded.build().id());
+            if (check != null && !isCheckOfPush(check)) {
+                runningChecks.put(check.getId(), check.getHead().getSpec());
+            }
+        } else if (event instanceof QueueEvent.BuildFinished finished) {
+            ChangeSpec check = runningChecks.remove(finished.build().id());
+            if (check != null && finished.report().isTimeout()) {
+                store.getView().getPendingAndHeldChanges().stream()
+                        .map(PendingChange::getId)
+                        .filter(id -> readBranch(id).analysis().graphEdit().newInputs().stream()
+                                .anyMatch(target -> check.listsTarget(target.name())))
+                        .forEach(id -> timeoutCounts.merge(id, 1, Integer::sum));
+            }
+        } else if (event instanceof QueueEvent.ChangeResolved resolved) {
+            timeoutCounts.remove(resolved.outcome().spec().id());
+        }
+    }
+
     /** Adds to a check the dependencies that its targets lack on the mainline. A check of a new target alone would run nothing. */
-    BuildRequest extendCheck(BuildRequest request) {
-        if (request.kind() != BuildKind.MAINLINE_CHECK || !hasRepository()) {
+    BuildRequest createRequest(Build slotHolder) {
+        BuildRequest request = store.createBuildRequest(slotHolder);
+        if (request.kind() != BuildKind.MAINLINE_CHECK || !hasRepository() || isCheckOfPush(slotHolder)) {
             return request;
         }
         MutableGraph<String> graph = createPendingGraph();
@@ -98,11 +131,30 @@ final class AddedDependencies {
                 (target.dependencies().isEmpty()
                                 ? Stream.ofNullable(edit.substituteTarget())
                                 : target.dependencies().stream())
+                        .limit(getMaxEdgeCount(change))
                         .forEach(name -> graph.putEdge(target.name(), name));
             }
         }
         graph.removeNode(ChangeSpec.ALL_TARGETS);
         return graph;
+    }
+
+    /**
+     * The planner cannot split what is added to a check, so the edges of a target drop to one after a timeout, and then to none.
+     * If {@code change} has timed out too, a dependency that hangs may be the cause of both.
+     */
+    private int getMaxEdgeCount(PendingChange change) {
+        int timeoutCount = timeoutCounts.getOrDefault(change.getId(), 0);
+        if (timeoutCount == 0) {
+            return Integer.MAX_VALUE;
+        }
+        return timeoutCount == 1 || change.getBuildRecords().stream().anyMatch(BuildRecord::isTimeout) ? 1 : 0;
+    }
+
+    private boolean isCheckOfPush(Build slotHolder) {
+        BuildId id = Objects.requireNonNullElse(slotHolder.getSpec().parent(), slotHolder.getId());
+        return store.getView().getAttribution().getRunningChecks().stream()
+                .anyMatch(check -> check.build().equals(id) && check.purpose() == AttributionCheck.Purpose.DIRECT_PUSH);
     }
 
     /** Returns {@code target} and those that it reaches in {@code graph}. */

@@ -68,6 +68,7 @@ public final class BuildDispatcher {
     }
 
     public void observeEvent(QueueEvent event) {
+        addedDependencies.observeEvent(event);
         if (event instanceof QueueEvent.BuildFunded funded) {
             dispatchStart(funded.build());
         } else if (event instanceof QueueEvent.BuildCancelRequested cancel
@@ -154,7 +155,7 @@ public final class BuildDispatcher {
         if (oversizedBuilds.contains(build.getId())) {
             return;
         }
-        BuildRequestLimit.reduceRequest(addedDependencies.extendCheck(store.createBuildRequest(build)))
+        BuildRequestLimit.reduceRequest(addedDependencies.createRequest(build))
                 .ifPresentOrElse(
                         request -> stream.sendMessage(new CoordinatorMessage.StartBuild(
                                 build.getSpec().session(), request)),

@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AddedDependenciesTest {
     private static final SessionId SESSION = new SessionId("session");
@@ -88,6 +90,32 @@ class AddedDependenciesTest {
         assertThat(listRequestedTargets(fundCheck("new"))).containsExactly("lib", "new");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checkThatTimesOutLosesItsAddedTargets(boolean hasChangeTimedOut) {
+        BuildReport timeout = new BuildReport(BuildResult.FAILED, List.of(), BuildReport.TIMEOUT_MESSAGE_PREFIX + "1h");
+        Target suite = new Target("suite", List.of(), List.of("a", "b", "c"));
+        submitChange("suite", new GraphEdit(List.of("suite"), List.of(suite), false), "suite");
+        if (hasChangeTimedOut) {
+            applyCommand(new Command.FinishBuild(fundBuild("suite").getId(), SESSION, timeout));
+        }
+
+        for (int expectedCount : List.of(4, 2, hasChangeTimedOut ? 2 : 1)) {
+            Build check = fundCheck("suite");
+            assertThat(listRequestedTargets(check)).hasSize(expectedCount).contains("suite");
+            applyCommand(new Command.FinishBuild(check.getId(), SESSION, timeout));
+        }
+    }
+
+    @Test
+    void checkOfADirectPushIsNotExtended() {
+        submitChange("edge", createEdge("web", "lib"), "web");
+        applyCommand(new AttributionCommand.FundCheck(
+                AttributionCheck.Purpose.DIRECT_PUSH, List.of("web"), ChangeId.MAINLINE, SESSION));
+
+        assertThat(listRequestedTargets(getLastBuild())).containsExactly("web");
+    }
+
     private static GraphEdit createEdge(String target, String dependency) {
         return new GraphEdit(List.of(target), List.of(new Target(target, List.of(), List.of(dependency))), false);
     }
@@ -122,7 +150,7 @@ class AddedDependenciesTest {
     }
 
     private List<String> listRequestedTargets(Build build) {
-        return dependencies.extendCheck(store.createBuildRequest(build)).targets();
+        return dependencies.createRequest(build).targets();
     }
 
     private List<String> correctTargets(Build build, String failedTarget) {
@@ -132,7 +160,9 @@ class AddedDependenciesTest {
     }
 
     private void applyCommand(Command command) {
-        assertThat(store.applyEntry(new CommandBatch(0, List.of(command)), transition -> {})
+        assertThat(store.applyEntry(
+                                new CommandBatch(0, List.of(command)),
+                                transition -> transition.events().forEach(dependencies::observeEvent))
                         .get(0)
                         .rejection())
                 .isNull();
