@@ -34,6 +34,7 @@ public record ApplyResult(
     }
 
     public static final String EMPTY_DIFF_MESSAGE = "empty diff: applying the change modifies no file";
+    public static final String MISSING_COMMIT_PREFIX = "the repository no longer has commit ";
 
     public ApplyResult {
         emptyChanges = Set.copyOf(emptyChanges);

@@ -55,6 +55,7 @@ public final class Lander {
     private final LandingRepository repository;
     private final MainlineRecorder recorder;
     private final MemberSelector selector;
+    private final PrunedCommitCheck prunedCommits;
     private final LandingDiagnosis diagnosis;
     private final InstantSource clock;
     private final Duration minPushInterval;
@@ -103,6 +104,7 @@ public final class Lander {
         this.queue = queue;
         this.repository = repository;
         this.selector = new MemberSelector(queue, repository);
+        this.prunedCommits = new PrunedCommitCheck(queue, repository);
         this.diagnosis = new LandingDiagnosis(queue, repository, isolation);
         this.recorder = new MainlineRecorder(queue, repository, guard);
         this.clock = clock;
@@ -154,6 +156,9 @@ public final class Lander {
             return beginRepairOfJobs(state, tip, e);
         }
         if (state.changes().isEmpty()) {
+            if (prunedCommits.failPrunedChanges(state, tip)) {
+                return StepResult.CONTINUE;
+            }
             polledAt = now;
             reportRemoteError(state, null);
             return StepResult.WAIT_FOR_EVENT;

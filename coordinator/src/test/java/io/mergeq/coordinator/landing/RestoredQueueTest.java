@@ -54,10 +54,13 @@ class RestoredQueueTest {
         assertThat(remote.resolveRevision("main")).isEqualTo(landing);
     }
 
-    @Test
-    void failsOnlyChangeWhoseCommitWasPruned() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsOnlyChangeWhoseCommitWasPruned(boolean hasPassed) throws IOException {
         history.branches.submitNewBranch("cancelled", "main", FEATURE);
-        queue.runBuilds("cancelled");
+        if (hasPassed) {
+            queue.runBuilds("cancelled");
+        }
         LandingFixture.Backup backup = queue.createBackup();
         pruneBranch("cancelled");
 
