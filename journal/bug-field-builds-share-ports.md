@@ -17,7 +17,9 @@ remove them, because its user namespace is a child of their owner. It starts onl
 **Tests.** `BubblewrapSandboxTest` covers the node's loopback in each mode, distinct namespaces and the routes. `SandboxIT` covers the refusal. The link-local rule is checked only
 by reading the routes. In one manual run inside a private namespace, a command reached a test server and a resolver on that namespace's loopback, and not the server through the gateway's address.
 Then 600 sandboxes, 48 at a time on four cores, all started and connected, and no `slirp4netns` was left.
-The mode `isolated` has run only as root, because the test machine's `/dev/net/tun` has mode 0600. The tests with an ordinary account use `none`.
+The mode `isolated` has run only as root, because the test machine's `/dev/net/tun` has mode 0600. The tests with an ordinary account use `none`, or `host` where they cannot open the device.
+As `nobody`, in a new clone of 081a7403, `./mergeq demo` passed. `cluster up` with a build command exited with status 2, and named the device, the packages and both other modes.
+With `--sandbox-network none`, a C project's valid change landed and its defect failed.
 
 **Cost.** On a busy machine, three alternating rounds of 20 empty commands took 45, 50 and 55 ms each with `host`, and 173, 164 and 173 ms with `isolated`.
 Nodes need two more packages and the device. Commands have no outgoing IPv6, and do not reach a cache on the node's loopback.
