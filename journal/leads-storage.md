@@ -30,7 +30,7 @@ Suspicions that models raised by reading the code, and what became of each.
 | A fence during a change of the voters is unsafe | Not real by reading. The enforcing peers must meet every majority of the old and of the new voters, so the restart waits otherwise. `PollingRoundTest.fenceNeedsEnforcingPeersInEveryMajorityOfAJointMembership` |
 | A killed operator command cannot be repeated | Real for three. [Fixed](bug-ops-interrupted-commands.md) |
 | A removed id is fenced only after the commit, by the leader | Harmless by reading: a process outside the membership cannot vote, and a repeated command fences it |
-| A downgrade by the `restore` of release 0.4 changes the lineage | Not tried. The lander's message names the remedy |
+| A downgrade by the `restore` of release 0.4 changes the lineage | Real: after a second upgrade, the lander takes the first one's fence for another cluster's. Release 0.4 keeps no trace of the lineage. The message and the manual name the remedy |
 | A coordinator starts with a key that does not match its certificate | Not changed. Its peers and clients report the failed handshake |
 
 A coordinator's, a worker's and a client's configuration, `users.yaml` and `revoked-workers.yaml` were each loaded and edited in 25 to 30 variants, such as CRLF, a byte-order mark and other scripts.
