@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
@@ -94,16 +95,21 @@ public final class SubmoduleMirrors {
         return mirror;
     }
 
-    /** Returns the tip of the default branch of {@code url}, for which {@link #fetchCommit} has succeeded. */
-    public String fetchDefaultBranch(String url) throws IOException {
+    /** Returns the tip of the default branch of {@code url}, for which {@link #fetchCommit} has succeeded, if it has one. */
+    public Optional<String> fetchDefaultBranch(String url) throws IOException {
         Mirror mirror = openMirror(resolveUrl(parentUrl, url));
         synchronized (mirror) {
             try {
                 mirror.fetchRefs(List.of("+HEAD:" + DEFAULT_BRANCH_REF)).requireSuccess();
             } catch (GitException e) {
-                throw classifyFetchError(url, "HEAD", String.valueOf(e.getMessage()));
+                String message = String.valueOf(e.getMessage());
+                if (message.contains("couldn't find remote ref HEAD")) {
+                    return Optional.empty();
+                }
+                throw classifyFetchError(url, "HEAD", message);
             }
-            return mirror.getGit().runCommand("rev-parse", DEFAULT_BRANCH_REF).getFirstLine();
+            return Optional.of(
+                    mirror.getGit().runCommand("rev-parse", DEFAULT_BRANCH_REF).getFirstLine());
         }
     }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -18,7 +19,9 @@ import java.util.Set;
  */
 record SubmoduleSettings(
         SubmoduleMirrors mirrors, Mirror mirror, Submodule submodule, List<String> pins, Set<String> landedUrls) {
-    /** Returns the commit whose {@code .lfsconfig} applies. */
+    private static final String NO_COMMIT = "0".repeat(40);
+
+    /** Returns the commit whose {@code .lfsconfig} applies, or {@link #NO_COMMIT}. */
     String findLfsCommit() throws IOException {
         String commit = submodule.commit();
         if (pins.contains(commit) || !hasFile(commit, Checkout.LFS_SETTINGS_FILE)) {
@@ -33,7 +36,7 @@ record SubmoduleSettings(
                 return commit;
             }
         }
-        return mirrors.fetchDefaultBranch(getUrl());
+        return mirrors.fetchDefaultBranch(getUrl()).orElse(pins.isEmpty() ? NO_COMMIT : pins.get(0));
     }
 
     /** Returns the commits whose {@code .gitmodules} list the permitted nested submodules. */
@@ -41,19 +44,19 @@ record SubmoduleSettings(
         List<String> commits = new ArrayList<>();
         if (hasFile(submodule.commit(), Submodule.SETTINGS_FILE)) {
             for (String pin : pins) {
-                commits.add(fetchPin(pin));
+                fetchPin(pin).ifPresent(commits::add);
             }
         }
         return commits;
     }
 
     /** The default branch replaces a commit that the server has pruned, so that the mainline can be repaired. */
-    private String fetchPin(String pin) throws IOException {
+    private Optional<String> fetchPin(String pin) throws IOException {
         try {
             if (!mirror.containsCommits(List.of(pin))) {
                 mirrors.fetchCommit(getUrl(), pin, landedUrls);
             }
-            return pin;
+            return Optional.of(pin);
         } catch (GitException e) {
             if (!CheckoutErrors.isInvalidTree(e)) {
                 throw e;

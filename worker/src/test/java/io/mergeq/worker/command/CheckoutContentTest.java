@@ -243,6 +243,17 @@ class CheckoutContentTest {
         }
     }
 
+    @Test
+    void addsASubmoduleWithLfsSettingsAndNoDefaultBranch() throws IOException {
+        TestRemote library = new TestRemote(directory.resolve("library"));
+        String commit = library.pushToMainline(Map.of(".lfsconfig", "[lfs]\nlocksverify = false\n"));
+        library.getRemoteGit().runCommand("symbolic-ref", "HEAD", "refs/heads/absent");
+        remote.pushToMainline(Map.of(".gitmodules", LOCAL_SETTINGS));
+        try (ExecutorFixture fixture = createFixture("test -f a/lib/.lfsconfig")) {
+            assertThat(runBuild(fixture, createSubmoduleChange(commit))).endsWith("mergeq: passed\n");
+        }
+    }
+
     private GitChange createPinChange(String commit) throws IOException {
         String base = remote.checkOutRevision("main");
         remote.getCloneGit().runCommand("update-index", "--cacheinfo", "160000," + commit + ",lib");
