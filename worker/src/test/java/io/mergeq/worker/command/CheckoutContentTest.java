@@ -221,12 +221,8 @@ class CheckoutContentTest {
 
     @Test
     void unlandedCommitOfASubmoduleDoesNotChooseItsLfsServer() throws IOException {
-        requireGitLfs();
         String hash = Hashing.sha256().hashString("x\n", UTF_8).toString();
-        String storeUrl = new TestRemote(directory.resolve("store")).getUrl();
-        Path store = Path.of(storeUrl, "lfs/objects", hash.substring(0, 2), hash.substring(2, 4));
-        Files.writeString(Files.createDirectories(store).resolve(hash), "x\n");
-        Map<String, String> settings = Map.of(".lfsconfig", "[lfs]\nurl = file://" + storeUrl + "\n");
+        Map<String, String> settings = createLfsStore(hash, "x\n");
         TestRemote library = new TestRemote(directory.resolve("library"));
         landSubmodule(
                 remote,
@@ -441,12 +437,8 @@ class CheckoutContentTest {
 
     @Test
     void fetchesLfsFilesFromTheServerThatTheMainlineNames() throws IOException {
-        requireGitLfs();
         String hash = Hashing.sha256().hashString("x\n", UTF_8).toString();
-        String storeUrl = new TestRemote(directory.resolve("store")).getUrl();
-        Path store = Path.of(storeUrl, "lfs/objects", hash.substring(0, 2), hash.substring(2, 4));
-        Files.writeString(Files.createDirectories(store).resolve(hash), "x\n");
-        Map<String, String> settings = Map.of(".lfsconfig", "[lfs]\nurl = file://" + storeUrl + "\n");
+        Map<String, String> settings = createLfsStore(hash, "x\n");
         remote.pushToMainline(Map.of(".gitattributes", "*.bin filter=lfs -text\n"));
         GitChange server = remote.createBranch("server", settings);
         GitChange file = remote.createBranch(
@@ -498,6 +490,15 @@ class CheckoutContentTest {
             exchange.sendResponseHeaders(status, body.length);
             exchange.getResponseBody().write(body);
         }
+    }
+
+    /** Returns the file that names the store. */
+    private Map<String, String> createLfsStore(String hash, String content) throws IOException {
+        requireGitLfs();
+        String storeUrl = new TestRemote(directory.resolve("store")).getUrl();
+        Path store = Path.of(storeUrl, "lfs/objects", hash.substring(0, 2), hash.substring(2, 4));
+        Files.writeString(Files.createDirectories(store).resolve(hash), content);
+        return Map.of(".lfsconfig", "[lfs]\nurl = file://" + storeUrl + "\n");
     }
 
     private void requireGitLfs() throws IOException {
