@@ -10,6 +10,8 @@ same if a restore had lost the parent's record. A model, as tester, found a thir
 lists the removed commits, and the commits and the change id that their trailers name. `RemovedLandings` refuses a branch with one of them, and
 `RemovedLandingCheck` fails a restored change whose landing is among them.
 
+The first format had one line per commit. A second model found that a hook's limit on line length then stopped the queue, and that an id with a space was truncated. Each id now has its own line.
+
 An accidental push is usually submitted next. So a branch is accepted if all its own commits are removed direct pushes of one author, and so is a
 change that supersedes it. With a new commit on top, it cannot be told from a branch that merely started there, and is refused.
 

@@ -4,6 +4,7 @@ import static io.mergeq.coordinator.landing.OwnDiffFixture.createText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.Git;
@@ -198,15 +199,22 @@ class RestoredQueueTest {
     @Test
     void failsRestoredChangeWhoseLandingForcePushRemoved() throws IOException {
         String oldTip = remote.resolveRevision("main");
-        history.branches.submitNewBranch("leak", "main", FEATURE);
+        history.pushCommit("leak", history.pushCommit("leak", "main", FEATURE), CHILD);
+        history.branches.submitBranch("leak", new ChangeId("add a secret"));
         LandingFixture.Backup backup = queue.createBackup();
-        history.landBranch("leak");
+        history.landBranch("add a secret");
         history.moveMainline(oldTip);
         backup.restoreQueue();
 
-        history.resolveChange("leak");
+        history.resolveChange("add a secret");
 
-        queue.assertFailed("leak", FailureReason.MERGE_CONFLICT, "which a force-push removed");
+        assertThat(remote.getRemoteGit()
+                        .runCommand("log", "--all", "--format=%B")
+                        .output()
+                        .lines())
+                .as("a hook may limit the length of a line")
+                .allMatch(line -> line.length() <= 72);
+        queue.assertFailed("add a secret", FailureReason.MERGE_CONFLICT, "which a force-push removed");
         assertThat(remote.resolveRevision("main")).isEqualTo(oldTip);
     }
 

@@ -1,6 +1,5 @@
 package io.mergeq.git.history;
 
-import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.CommitWriter;
@@ -13,16 +12,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The facts about moves of the mainline that its history does not show. They are refs on the remote, so a restore does not lose
- * them. Each is a commit without files or parents, whose message has one line of ids per commit, so it keeps no removed content.
+ * them. Each is a commit without files or parents, whose message has only ids, so it keeps no removed content.
  */
 public record MoveRecords(Mirror mirror) {
     private static final String REMOVED_PREFIX = "refs/mergeq/removed/";
     private static final String UNSEEN_PREFIX = "refs/mergeq/unseen/";
+
+    // These lines follow a landing. Each id has its own line, because hooks may limit the length of a line.
+    private static final String CHANGE_PREFIX = "Change: ";
+    private static final String LISTED_PREFIX = "Listed: ";
 
     /** A record has the newest commits of its move. */
     private static final int MAX_COMMIT_COUNT = 10_000;
@@ -40,7 +42,7 @@ public record MoveRecords(Mirror mirror) {
             List<String> fields = mirror.getGit()
                     .runCommand("log", "-z", "--max-count=" + MAX_COMMIT_COUNT, "--format=%H%x00%B", range)
                     .splitFields();
-            Lists.partition(fields, 2).forEach(row -> lines.add(formatLine(row.get(0), row.get(1))));
+            Lists.partition(fields, 2).forEach(row -> addLines(row.get(0), row.get(1), lines));
         } else {
             lines.add(oldCommit);
         }
@@ -59,7 +61,19 @@ public record MoveRecords(Mirror mirror) {
     }
 
     public List<RemovedCommit> readRemovedCommits() throws GitException {
-        return readLines(REMOVED_PREFIX).stream().map(MoveRecords::parseLine).toList();
+        List<RemovedCommit> commits = new ArrayList<>();
+        for (String line : readLines(REMOVED_PREFIX)) {
+            if (line.startsWith(CHANGE_PREFIX)) {
+                String id = commits.remove(commits.size() - 1).id();
+                commits.add(
+                        new RemovedCommit(id, new ChangeId(line.substring(CHANGE_PREFIX.length())), new ArrayList<>()));
+            } else if (line.startsWith(LISTED_PREFIX)) {
+                commits.get(commits.size() - 1).listedCommits().add(line.substring(LISTED_PREFIX.length()));
+            } else {
+                commits.add(new RemovedCommit(line, null, List.of()));
+            }
+        }
+        return commits;
     }
 
     /** Returns the commits that reached the mainline in a period of which a restore or a recovery has lost the requests. */
@@ -67,20 +81,13 @@ public record MoveRecords(Mirror mirror) {
         return Set.copyOf(readLines(UNSEEN_PREFIX));
     }
 
-    private static String formatLine(String commit, String message) {
+    private static void addLines(String commit, String message, List<String> lines) {
+        lines.add(commit);
         ChangeId change = SquashedMessage.findChangeId(message);
-        return change == null
-                ? commit
-                : SquashedMessage.findListedCommits(message).stream()
-                        .map(id -> " " + id)
-                        .collect(Collectors.joining("", commit + " " + change, ""));
-    }
-
-    private static RemovedCommit parseLine(String line) {
-        List<String> fields = Splitter.on(' ').splitToList(line);
-        return fields.size() == 1
-                ? new RemovedCommit(line, null, List.of())
-                : new RemovedCommit(fields.get(0), new ChangeId(fields.get(1)), fields.subList(2, fields.size()));
+        if (change != null) {
+            lines.add(CHANGE_PREFIX + change);
+            SquashedMessage.findListedCommits(message).forEach(id -> lines.add(LISTED_PREFIX + id));
+        }
     }
 
     /** The record depends only on the move, so a repeated or concurrent push adds no second one. */
