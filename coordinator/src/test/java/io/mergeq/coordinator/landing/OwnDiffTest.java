@@ -199,6 +199,23 @@ class OwnDiffTest {
     }
 
     @Test
+    void landsUpdateOfHistoryThatWasImportedIntoDirectory() throws IOException {
+        Git git = history.remote.getCloneGit();
+        git.runCommand("switch", "--orphan", "imported");
+        for (String version : List.of("first", "second")) {
+            history.remote.writeFiles(Map.of("code", version));
+            String upstream = history.remote.commitAndPush("upstream", "Upstream");
+            history.remote.checkOutRevision("main");
+            git.runCommand("merge", "--strategy=ours", "--no-commit", "--allow-unrelated-histories", upstream);
+            history.remote.writeFiles(Map.of("x/code", version));
+            history.remote.commitAndPush(version, "Import");
+
+            assertThat(history.landBranch(version)).isEqualTo(Map.of("x/code", version));
+            history.remote.checkOutRevision("upstream");
+        }
+    }
+
+    @Test
     void findsLandingOnSecondParent() throws IOException {
         history.pushCommit("main", "main", Map.of("x/limit", "1"));
         history.pushCommit("local", "main", FEATURE);

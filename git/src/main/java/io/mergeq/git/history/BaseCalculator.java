@@ -148,6 +148,11 @@ public final class BaseCalculator {
                     mergeTips(common), common.intersect(ownCommits).minus(ours.intersect(theirs)));
             TreeMerger.Merge expected = merger.mergeTrees(base, expectedTree, parent);
             TreeMerger.Merge git = merger.mergeCommit(mirror.readTreeId(gitTree), earlierParents, parent);
+            if (ours.intersect(theirs).isEmpty()
+                    && listModifiedPaths(git.tree(), commit.id()).containsAll(listModifiedPaths(gitTree, git.tree()))) {
+                // The commit has no edit of git's merge. Its author has moved an imported history into a directory.
+                return;
+            }
             expectedTree = expected.tree();
             gitTree = git.tree();
             expectedConflicts.addAll(expected.conflictingPaths());
