@@ -7,7 +7,8 @@ that change never landed.
 
 **Fix.** `BranchStack` analyzes the branch as if its *containers* did not exist, and `ContainedChanges` holds it as `contained`. It
 fails as `empty_diff` in the transition that lands a container, and is released once all have failed or were cancelled. Meanwhile later
-branches are stacked on the container, so no build applies a commit twice. A change that supersedes the container is stacked on the released branch.
+branches are stacked on the container, so no build applies a commit twice. A change that supersedes the container, and still has the branch, becomes its container.
+Stacking it on the released branch was the first version: a second model found that two unrelated branches then blocked every fix of their container.
 
 A second branch at the very commit of a pending change still fails at once. It is a duplicate, which would fail for the same cause
 and undo a cancellation.
@@ -18,7 +19,7 @@ and undo a cancellation.
 | Mark it landed with the container | The mainline has no commit with its id, and scripts rely on `empty_diff` |
 | Stack it on the container | It fails as `parent_not_landed`, and still does not land |
 
-**Cost.** A new hold reason, and a field of `SubmitBranch`, under rules version 4. Before that version the branch fails as it did.
-`mergeq submit` now succeeds for such a branch, which may land after its container is cancelled.
+**Cost.** A new hold reason, and two fields of `SubmitBranch`, under rules version 4. Before that version the branch fails as it did.
+The API reports no `hold_reason` for it, because clients of release 0.4 refuse unknown values. `mergeq submit` now succeeds for such a branch, which may land after its container is cancelled.
 
 **Test.** `ContainedBranchTest`.

@@ -33,7 +33,7 @@ adapted to its constructors. Otherwise the named edit was made in a copy of toda
 | `pulls-k5-empty-approval-lands` | `GiteaTimelineTest.userWhoRetargetsOrReopensMayHaveReplacedTheBase`, and the three methods of `ReconcilerTest` in its account | The events and the three rules are ignored | Each method fails |
 | `k17-deposed-leader-pushes-again` | `LandingIntentTest.deposedLeaderCannotRestoreCommitsThatOperatorRemoved` | An intent may be pushed twice | The commits return |
 | `k18-old-id-lands-twice` | `MainlineChangeIdsTest.keepsAllIdsAcrossPagesAndCalls` | Only the newest page is read | An id is missed |
-| `k37-contained-branch-fails` | `ContainedBranchTest` | No containers | 10 of 11 cases fail |
+| `k37-contained-branch-fails` | `ContainedBranchTest` | No containers | All but the case of a duplicate fail, of the 11 that it then had |
 | `k37-wrong-conflict-named` | `ReportingTest.failureCommentNamesTheConflictingPullRequestAndTheFailingLines` | The old wording | Another text |
 
 ## The lander and the parsers

@@ -9,8 +9,7 @@ public enum Hold {
     PARENT_HELD("its parent is held"),
     GRAPH_EXTENDED("a direct push extended the build graph"),
     SUSPECTED("it probably causes failed builds, and must not delay other changes until that is proven"),
-    PREREQUISITE_HELD("its builds fail, and it may need an earlier change that is held"),
-    CONTAINED("its commits are part of another pending change");
+    PREREQUISITE_HELD("its builds fail, and it may need an earlier change that is held");
 
     private final String description;
 

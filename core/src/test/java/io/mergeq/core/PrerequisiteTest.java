@@ -180,6 +180,7 @@ class PrerequisiteTest {
                 true,
                 null,
                 List.of(),
+                List.of(),
                 List.of())));
 
         queue.runFailingBuilds("last", 2, "v");

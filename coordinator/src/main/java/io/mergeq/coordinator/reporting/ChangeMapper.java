@@ -19,6 +19,7 @@ import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.JobStatus;
+import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.ChangeSpec;
@@ -44,7 +45,11 @@ public record ChangeMapper(int maxListLength) {
         return new ChangeSummary(
                 spec.id().value(),
                 ChangeState.PENDING,
-                convertNullableEnum(change.getHoldReason(), Hold.class),
+                // Clients of release 0.4 refuse a response with an unknown value. The explanation of the wait names
+                // this hold.
+                change.getHoldReason() == HoldReason.CONTAINED
+                        ? null
+                        : convertNullableEnum(change.getHoldReason(), Hold.class),
                 change.getSequence(),
                 change.isUrgent(),
                 spec.author(),

@@ -76,7 +76,8 @@ record ShadowQueue(QueueService service, TargetAnalyzer analyzer, int maxTargetC
                         /* administrator= */ true,
                         /* failure= */ null,
                         /* conflictKeys= */ List.of(),
-                        /* containers= */ List.of()))
+                        /* containers= */ List.of(),
+                        /* containedChanges= */ List.of()))
                 .join();
         Optional<Rejection> rejection =
                 service.executeCommand(new Command.SubmitBranch(branch)).join();

@@ -76,15 +76,34 @@ class ContainedBranchTest {
         assertThat(history.landBranch("first")).isEqualTo(FIRST);
     }
 
-    @Test
-    void becomesParentOfChangeThatSupersedesContainer() throws IOException {
-        submitBranches("whole", "second");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForChangeThatSupersedesContainer(boolean successorLands) throws IOException {
+        history.pushCommit("side", "main", Map.of("y/side", "1"));
+        history.pushMerge("whole", "whole", "side");
+        submitBranches("whole", "second", "side");
         history.pushCommit("whole", "whole", Map.of("x/third", "3"));
 
         history.branches.submitBranch("whole", new ChangeId("fixed"));
 
-        assertThat(history.landBranch("second")).containsOnlyKeys("x/first", "x/second");
-        assertThat(history.landBranch("fixed")).containsOnlyKeys("x/third");
+        if (successorLands) {
+            assertThat(history.landBranch("fixed")).containsOnlyKeys("x/first", "x/second", "x/third", "y/side");
+            queue.assertFailed("second", FailureReason.EMPTY_DIFF, "as part of change fixed");
+            queue.assertFailed("side", FailureReason.EMPTY_DIFF, "as part of change fixed");
+        } else {
+            queue.cancelChange("fixed");
+            assertThat(history.landBranch("side")).containsOnlyKeys("y/side");
+        }
+    }
+
+    @Test
+    void landsIfSuccessorOfContainerLacksItsCommits() throws IOException {
+        submitBranches("whole", "first");
+        history.pushCommit("whole", "main", Map.of("y/other", "1"));
+
+        history.branches.submitBranch("whole", new ChangeId("rewritten"));
+
+        assertThat(history.landBranch("first")).isEqualTo(FIRST);
     }
 
     @Test

@@ -94,7 +94,7 @@ public sealed interface Command {
     record SubmitBranch(BranchSubmission branch) implements Command {
         @Override
         public int getMinRulesVersion() {
-            if (!branch.containers().isEmpty()) {
+            if (!branch.containers().isEmpty() || !branch.containedChanges().isEmpty()) {
                 return RulesVersion.V4;
             }
             return branch.conflictKeys().isEmpty() ? RulesVersion.V1 : RulesVersion.V2;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param failure the verdict, if the change cannot be applied to the mainline
  * @param conflictKeys if not empty, the analysis survives landings, and later submissions that have only other keys
  * @param containers the undecided changes that have all its commits, for whose verdicts it is held
+ * @param containedChanges the changes of which it becomes a container instead of {@code supersedes}
  */
 public record BranchSubmission(
         Submission submission,
@@ -25,6 +26,7 @@ public record BranchSubmission(
         boolean administrator,
         Verdict.@Nullable Failed failure,
         List<Integer> conflictKeys,
-        List<ChangeId> containers) {
+        List<ChangeId> containers,
+        List<ChangeId> containedChanges) {
     public static final int MAX_CONTAINER_COUNT = HoldHistory.MAX_AWAITED_CHANGES;
 }

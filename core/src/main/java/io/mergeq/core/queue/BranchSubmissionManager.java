@@ -59,6 +59,9 @@ public final class BranchSubmissionManager {
             verdicts.getContainedChanges().holdChange(state.requireUndecidedChange(id), branch.containers());
         }
         if (superseded != null) {
+            branch.containedChanges()
+                    .forEach(contained ->
+                            verdicts.getContainedChanges().replaceContainer(contained, superseded.getId(), id));
             verdicts.resolveChange(superseded, new Verdict.Cancelled(submission.submitter(), id));
         }
         if (branch.failure() != null) {

@@ -5,13 +5,23 @@ import io.mergeq.core.mainline.HoldReason;
 import java.util.List;
 
 /**
- * Holds a change whose commits are all in earlier changes, its <i>containers</i>, so that no build applies those commits twice. It
+ * Holds a change whose commits are all in other changes, its <i>containers</i>, so that no build applies those commits twice. It
  * fails as empty if one of them lands, and enters the queue if none does.
  */
 record ContainedChanges(QueueState state, VerdictManager verdicts) {
     void holdChange(PendingChange change, List<ChangeId> containers) {
         verdicts.getHolds().holdChange(change, HoldReason.CONTAINED);
         change.holdHistory = change.getHoldHistory().withAwaitedChanges(containers);
+    }
+
+    void replaceContainer(ChangeId id, ChangeId oldContainer, ChangeId newContainer) {
+        PendingChange change = state.findUndecidedChange(id);
+        if (change != null && change.holdReason == HoldReason.CONTAINED) {
+            HoldHistory history = change.getHoldHistory();
+            change.holdHistory = history.withAwaitedChanges(history.awaitedChanges().stream()
+                    .map(container -> container.equals(oldContainer) ? newContainer : container)
+                    .toList());
+        }
     }
 
     /** Fails or releases the changes of which the change of {@code outcome} is a container. */

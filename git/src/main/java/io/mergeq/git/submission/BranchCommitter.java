@@ -109,6 +109,7 @@ final class BranchCommitter {
                 conflictsWithAll
                         ? List.of()
                         : branch.listKeys().stream().map(String::hashCode).toList(),
-                analyzed.stack().containers()));
+                analyzed.stack().containers(),
+                analyzed.stack().containedChanges()));
     }
 }

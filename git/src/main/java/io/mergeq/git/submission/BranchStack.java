@@ -1,6 +1,7 @@
 package io.mergeq.git.submission;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.queue.BranchSubmission;
 import io.mergeq.core.queue.ChangeId;
@@ -25,13 +26,15 @@ import org.jspecify.annotations.Nullable;
  * @param tipOwner the other change to which its last commit belongs
  * @param containers the pending changes that have its last commit and later ones. The other components ignore them, because the
  *     branch is built only if none of them lands
+ * @param containedChanges the changes that {@code previous} contains, if the branch has them too and replaces it as their container
  */
 record BranchStack(
         @Nullable AcceptedBranch previous,
         List<AcceptedBranch> ancestors,
         List<FetchedBranch.Commit> ownCommits,
         @Nullable AcceptedBranch tipOwner,
-        List<ChangeId> containers) {
+        List<ChangeId> containers,
+        List<ChangeId> containedChanges) {
     static BranchStack computeStack(
             FetchedBranch branch,
             @Nullable ChangeId baseId,
@@ -78,7 +81,12 @@ record BranchStack(
                 .filter(other -> listChain(other, pendingById).stream()
                         .noneMatch(member -> member.equals(previous) || containers.contains(member.getId())))
                 .toList();
-        List<AcceptedBranch> contained = omitContainedChanges(candidates);
+        String tip = branch.tip().id();
+        List<AcceptedBranch> inherited =
+                listInheritedChanges(candidates, previous, Sets.difference(commitIds, Set.of(tip)));
+        List<AcceptedBranch> contained = omitContainedChanges(candidates).stream()
+                .filter(other -> !inherited.contains(other))
+                .toList();
         List<AcceptedBranch> ancestors = contained.stream()
                 .map(other -> listChain(other, pendingById))
                 .max(Comparator.comparingInt(List::size))
@@ -94,7 +102,6 @@ record BranchStack(
         }
         Set<String> ownIds = landed.findUnlandedCommits(List.copyOf(pending));
         contained.forEach(other -> other.analysis().ownCommits().forEach(ownIds::remove));
-        String tip = branch.tip().id();
         return new BranchStack(
                 previous,
                 ancestors,
@@ -106,7 +113,24 @@ record BranchStack(
                         .findFirst()
                         .or(() -> landed.findOwner(tip))
                         .orElse(null),
-                containers);
+                containers,
+                inherited.stream().map(AcceptedBranch::getId).toList());
+    }
+
+    /** Returns the {@code candidates} that {@code previous} contains, if all of them end in {@code innerCommits} of its successor. */
+    private static List<AcceptedBranch> listInheritedChanges(
+            List<AcceptedBranch> candidates, @Nullable AcceptedBranch previous, Set<String> innerCommits) {
+        List<AcceptedBranch> changes = candidates.stream()
+                .filter(other -> previous != null
+                        && previous.analysis()
+                                .ownCommits()
+                                .contains(other.change().commit())
+                        && !previous.change().commit().equals(other.change().commit()))
+                .toList();
+        return changes.stream()
+                        .allMatch(other -> innerCommits.contains(other.change().commit()))
+                ? changes
+                : List.of();
     }
 
     /** A change that is held for its container has no commits of its own yet. */
@@ -134,6 +158,7 @@ record BranchStack(
     boolean isEquivalent(BranchStack other) {
         return ownCommits.equals(other.ownCommits)
                 && containers.equals(other.containers)
+                && Set.copyOf(containedChanges).equals(Set.copyOf(other.containedChanges))
                 && Objects.equals(findParentId(), other.findParentId())
                 && Objects.equals(findPreviousId(), other.findPreviousId());
     }
