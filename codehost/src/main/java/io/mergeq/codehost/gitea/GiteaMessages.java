@@ -21,13 +21,15 @@ import java.util.stream.Collectors;
 final class GiteaMessages {
     private static final Duration TEMPLATE_MAX_AGE = Duration.ofMinutes(1);
     private static final Pattern VARIABLE = Pattern.compile("\\$(?:\\{(\\w+)}|(\\w+))");
-    private static final Pattern CLOSING_REFERENCE =
-            Pattern.compile("(?i)\\b(?:close[sd]?|fix(?:e[sd])?|resolve[sd]?):? +(#\\d+)");
+    private static final Pattern ISSUE_REFERENCE = Pattern.compile("#([1-9]\\d{0,17})\\b");
+    private static final int MAX_REFERENCE_COUNT = 100;
 
+    private final GiteaApi api;
     private final boolean squashes;
     private final Supplier<Optional<String>> template;
 
     GiteaMessages(GiteaApi api, LandingConfig.MergeMethod method) {
+        this.api = api;
         this.squashes = method == LandingConfig.MergeMethod.SQUASH;
         this.template = Suppliers.memoizeWithExpiration(
                 () -> api.repository
@@ -84,12 +86,9 @@ final class GiteaMessages {
                 Map.entry("PullRequestReference", reference),
                 Map.entry(
                         "ClosingIssues",
-                        CLOSING_REFERENCE
-                                .matcher(hasExternalTracker ? "" : description)
-                                .results()
-                                .map(match -> "close " + match.group(1))
-                                .distinct()
-                                .collect(Collectors.joining(", "))),
+                        hasExternalTracker || !text.get().contains("ClosingIssues")
+                                ? ""
+                                : formatClosingIssues(pull, title + "\n" + description)),
                 Map.entry("ReviewedOn", reviewedOn),
                 Map.entry("ReviewedBy", reviewedBy));
         List<String> parts = Splitter.on('\n')
@@ -99,6 +98,22 @@ final class GiteaMessages {
         return VARIABLE.matcher(String.join("\n\n", parts))
                 .replaceAll(match -> Matcher.quoteReplacement(
                         variables.getOrDefault(match.group(match.group(1) == null ? 2 : 1), "")));
+    }
+
+    /** Gitea decides which references in {@code text} close an issue, by their markup, their keyword and their author's permission. */
+    private String formatClosingIssues(JsonNode pull, String text) {
+        return ISSUE_REFERENCE
+                .matcher(text)
+                .results()
+                .map(match -> match.group(1))
+                .distinct()
+                .limit(MAX_REFERENCE_COUNT)
+                .filter(number -> api.repository.findJsonTwice("/issues/" + number + "/timeline").stream()
+                        .flatMap(Json::streamElements)
+                        .anyMatch(event -> event.path("ref_action").asText().equals("closes")
+                                && event.at("/ref_issue/html_url").equals(pull.path("html_url"))))
+                .map(number -> "close #" + number)
+                .collect(Collectors.joining(", "));
     }
 
     private static String formatIdentity(JsonNode user) {

@@ -15,6 +15,7 @@ import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.LandingConfig;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -198,7 +199,9 @@ final class GiteaReader {
             // A review against another branch is official by that branch's rule.
             boolean approved = state.equals("APPROVED")
                     && (protection.isKnownApprover(reviewer) || baseBranch.equals(protection.defaultBranch()));
-            if (approved || state.equals("REQUEST_CHANGES")) {
+            if (approved
+                    || state.equals("REQUEST_CHANGES")
+                    || (state.equals("REQUEST_REVIEW") && hasRequestedChanges(reviewer, reviewNodes))) {
                 reviews.add(new BranchRules.Review(
                         reviewer,
                         approved,
@@ -239,6 +242,18 @@ final class GiteaReader {
                                 .map(user -> "the latest commit lacks the requested approval by " + user)),
                 protection.rules().describeMissingApprovals(headCommit, fromFork, reviews) != null,
                 /* codeOwners= */ null);
+    }
+
+    /** A new request for a review, which the author can make, takes the official status from the earlier reviews of {@code user}. */
+    private static boolean hasRequestedChanges(String user, List<JsonNode> reviews) {
+        return reviews.stream()
+                .filter(review -> review.at("/user/login").asText().equals(user)
+                        && Set.of("APPROVED", "REQUEST_CHANGES")
+                                .contains(review.path("state").asText()))
+                .max(Comparator.comparingLong(review -> review.path("id").asLong()))
+                .filter(review -> review.path("state").asText().equals("REQUEST_CHANGES")
+                        && !review.path("dismissed").asBoolean())
+                .isPresent();
     }
 
     private List<String> listOpenDependencies(JsonNode pull, GiteaTimeline timeline) {

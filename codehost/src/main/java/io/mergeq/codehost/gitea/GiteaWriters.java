@@ -7,6 +7,7 @@ import com.google.common.cache.CacheBuilder;
 import io.mergeq.codehost.Caches;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.JsonClient;
+import io.mergeq.codehost.RepositoryAccess;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -99,7 +100,8 @@ final class GiteaWriters {
         String user = labelEvent.at("/user/login").asText();
         Set<String> names = assignees.get();
         if (!names.contains(user)) {
-            return false;
+            // A site administrator can write without being a possible assignee.
+            return RepositoryAccess.isAdministrator(api.repository, user);
         }
         Teams current = Caches.loadValue(teamsByAssignees, names, () -> Teams.readTeams(api));
         if (!current.hasReaders() || Caches.loadValue(knownWriters, user, () -> readPermission(user, current))) {

@@ -133,6 +133,19 @@ class GiteaClientIT extends AbstractResponseFaultIT {
     }
 
     @Test
+    void siteAdministratorCanQueueWithoutBeingACollaborator() throws IOException {
+        long number = openPullRequest("administered", true);
+        gitea.setLabel(number, REVIEWER, false);
+        Map<String, Object> account = Map.of("username", "mei", "email", "mei@example.test", "password", Token.generate().value(), "must_change_password", false);
+        administrator.sendJson("POST", "/admin/users", account);
+        administrator.sendJson("PATCH", "/admin/users/mei", Map.of("admin", true, "login_name", "mei"));
+        gitea.sendAsAdministrator("POST", "/issues/" + number + "/labels?sudo=mei", Map.of("labels", List.of(CodeHostConfig.DEFAULT_LABEL)));
+        assertThat(readPullRequest(createClient(), number).labelEvent())
+                .extracting(PullRequest.LabelEvent::user, PullRequest.LabelEvent::userCanWrite)
+                .containsExactly("mei", true);
+    }
+
+    @Test
     void statusThatMovesBetweenTwoPagesIsNotSkipped() throws IOException {
         long number = openPullRequest("paged", true);
         CodeHost client = createClient();
@@ -183,6 +196,20 @@ class GiteaClientIT extends AbstractResponseFaultIT {
         assertThat(findUnmetRequirement(client, number))
                 .contains("the latest commit lacks the requested approval by " + owner);
         gitea.submitReview(number, owner, second, true);
+        assertThat(findUnmetRequirement(client, number)).isEmpty();
+    }
+
+    @Test
+    void requestForChangesOutlastsANewRequestForAReview() throws IOException {
+        String objector = TestHost.WRITERS.get(2);
+        long number = openPullRequest("objected", true);
+        CodeHost client = createClient();
+        String commit = readPullRequest(client, number).headCommit();
+        gitea.submitReview(number, objector, commit, false);
+        gitea.sendAsAdministrator(
+                "POST", "/pulls/" + number + "/requested_reviewers", Map.of("reviewers", List.of(objector)));
+        assertThat(findUnmetRequirement(client, number)).contains(objector + " has requested changes");
+        gitea.submitReview(number, objector, commit, true);
         assertThat(findUnmetRequirement(client, number)).isEmpty();
     }
 

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -200,7 +201,7 @@ class GiteaRulesIT {
                         deployment.getRepository().getInitialCommit(),
                         Map.of(
                                 ".gitea/default_merge_message/SQUASH_TEMPLATE.md",
-                                "[${PullRequestIndex}] ${HeadBranch}\n${PullRequestDescription} by $PullRequestPosterName"))
+                                "[${PullRequestIndex}] ${HeadBranch}\n${PullRequestDescription} by $PullRequestPosterName\n\n${ClosingIssues}"))
                 .enterQueue()
                 .expectMerged();
         server.sendAsAdministrator("PATCH", "", Map.of("has_pull_requests", true, "allow_squash_merge", false));
@@ -210,10 +211,14 @@ class GiteaRulesIT {
         deployment.connectHost("--merge-method=squash");
 
         TestPullRequest pullRequest = createScenario("templated").openPullRequest("txt");
-        server.sendAsAdministrator("PATCH", "/pulls/" + pullRequest.getNumber(), Map.of("body", "Costs $1"));
+        List<String> issues = Stream.of("Fixed", "Mentioned")
+                .map(title -> "#" + server.sendAsAdministrator("POST", "/issues", Map.of("title", title)).path("number"))
+                .toList();
+        String body = "Costs $1. Fixes " + issues.get(0) + "\n\n<!-- Fixes " + issues.get(1) + " -->";
+        server.sendAsAdministrator("PATCH", "/pulls/" + pullRequest.getNumber(), Map.of("body", body));
         pullRequest.enterQueue().expectMerged();
         assertThat(readLandedMessage())
-                .startsWith("[" + pullRequest.getNumber() + "] templated\n\nCosts $1 by mei\n\nMergeq-");
+                .startsWith("[" + pullRequest.getNumber() + "] templated\n\n" + body + " by mei\n\nclose " + issues.get(0) + "\n\nMergeq-");
     }
 
     @Test

@@ -1,0 +1,9 @@
+# An author could lift a request for changes on Gitea
+
+A model saw it as a tester, on Gitea 1.25.5: the author requested the review again, and the pull request landed.
+
+**Cause.** Only official reviews counted, and Gitea moves that status from a user's review to the new request.
+
+**Fix.** An official request stands for its reviewer's latest decision if that was a request for changes, and is not dismissed. **Test:** `GiteaClientIT.requestForChangesOutlastsANewRequestForAReview`.
+
+**Cost.** Such a pull request waits, although Gitea's button would merge it.
