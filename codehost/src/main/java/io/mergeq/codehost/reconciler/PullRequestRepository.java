@@ -17,6 +17,9 @@ public interface PullRequestRepository {
     /** Returns whether change {@code id}, which is on the mainline, had landed at {@code time}. */
     boolean hasLandedBefore(ChangeId id, Instant time);
 
+    /** Returns whether the mainline still has the edits of {@code head}, which landed as part of the commit {@code landing}. */
+    boolean hasLandedEdits(String head, String landing);
+
     /** Returns the paths that change {@code id} modifies. */
     List<String> listOwnPaths(ChangeId id);
 

@@ -114,8 +114,8 @@ final class Reconciler {
     }
 
     /**
-     * Gives {@code entry} the verdict of the change with which its commits have landed. Only the submission of {@code entry} shows
-     * that those were not reverted, so a later label or a published failure ends this.
+     * Gives {@code entry} the verdict of the change with which its commits have landed, unless they were reverted. A later label
+     * or a published failure ends this.
      */
     private QueueEntry inheritLanding(PullRequest pullRequest, QueueEntry entry) {
         boolean unpublished = pullRequest.open()
@@ -128,6 +128,8 @@ final class Reconciler {
         }
         return Streams.findLast(queue.listRecentFinalEntries(MAX_SEARCHED_VERDICT_COUNT).stream()
                         .filter(other -> other.isLanded() && other.ownCommits().contains(entry.commit())))
+                .filter(other -> other.verdict() instanceof Verdict.Landed landed
+                        && queue.getRepository().hasLandedEdits(entry.commit(), Objects.requireNonNull(landed.commit())))
                 .map(other -> entry.withVerdict(other.verdict()))
                 .orElse(entry);
     }

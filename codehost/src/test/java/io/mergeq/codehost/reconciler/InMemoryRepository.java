@@ -25,6 +25,7 @@ final class InMemoryRepository implements PullRequestRepository {
     final List<String> deletedBranches = new ArrayList<>();
 
     boolean inspected = true;
+    boolean reverted;
     Instant landingTime = Instant.MAX;
 
     @Override
@@ -42,6 +43,11 @@ final class InMemoryRepository implements PullRequestRepository {
     @Override
     public boolean hasLandedBefore(ChangeId id, Instant time) {
         return landingTime.isBefore(time);
+    }
+
+    @Override
+    public boolean hasLandedEdits(String head, String landing) {
+        return !reverted;
     }
 
     @Override

@@ -584,10 +584,12 @@ class ReconcilerTest {
         assertThat(queue.repository.deletedBranches).containsExactly("branch-2");
     }
 
-    @Test
-    void emptyPullRequestFailsUnlessALandedOneContainsIt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyPullRequestFailsUnlessALandedOneContainsIt(boolean reverted) {
         InMemoryCodeHost.State contained = failContainedPullRequest(null);
-        queue.cancelChange(FIRST, "mei");
+        queue.resolveChange(FIRST, reverted ? LANDED : new Verdict.Cancelled("mei"));
+        queue.repository.reverted = reverted;
         reconcileAfterFailover(2);
         assertThat(contained.open).isTrue();
         assertThat(contained.status.state()).isEqualTo(CommitStatus.State.FAILURE);

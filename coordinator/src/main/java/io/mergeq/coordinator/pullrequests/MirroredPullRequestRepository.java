@@ -13,6 +13,7 @@ import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ApprovedDiff;
 import io.mergeq.git.BranchRemover;
 import io.mergeq.git.CommitFiles;
+import io.mergeq.git.ContainedEdits;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitTask;
@@ -78,6 +79,15 @@ public final class MirroredPullRequestRepository implements PullRequestRepositor
         }
         FinalChange change = service.getHistory().findChange(id);
         return change == null || change.outcome().resolvedAtMs() < time.toEpochMilli();
+    }
+
+    @Override
+    public boolean hasLandedEdits(String head, String landing) {
+        return runTask(() -> {
+            String tip = mirror.fetchMainline();
+            return mirror.tryFetchCommits(List.of(head, landing))
+                    && new ContainedEdits(mirror).hasEdits(tip, head, landing);
+        });
     }
 
     @Override

@@ -136,13 +136,24 @@ class GiteaClientIT extends AbstractResponseFaultIT {
     void siteAdministratorCanQueueWithoutBeingACollaborator() throws IOException {
         long number = openPullRequest("administered", true);
         gitea.setLabel(number, REVIEWER, false);
-        Map<String, Object> account = Map.of("username", "mei", "email", "mei@example.test", "password", Token.generate().value(), "must_change_password", false);
+        Map<String, Object> account = Map.of(
+                "username",
+                "operator",
+                "email",
+                "operator@example.test",
+                "password",
+                Token.generate().value(),
+                "must_change_password",
+                false);
         administrator.sendJson("POST", "/admin/users", account);
-        administrator.sendJson("PATCH", "/admin/users/mei", Map.of("admin", true, "login_name", "mei"));
-        gitea.sendAsAdministrator("POST", "/issues/" + number + "/labels?sudo=mei", Map.of("labels", List.of(CodeHostConfig.DEFAULT_LABEL)));
+        administrator.sendJson("PATCH", "/admin/users/operator", Map.of("admin", true, "login_name", "operator"));
+        gitea.sendAsAdministrator(
+                "POST",
+                "/issues/" + number + "/labels?sudo=operator",
+                Map.of("labels", List.of(CodeHostConfig.DEFAULT_LABEL)));
         assertThat(readPullRequest(createClient(), number).labelEvent())
                 .extracting(PullRequest.LabelEvent::user, PullRequest.LabelEvent::userCanWrite)
-                .containsExactly("mei", true);
+                .containsExactly("operator", true);
     }
 
     @Test

@@ -212,13 +212,16 @@ class GiteaRulesIT {
 
         TestPullRequest pullRequest = createScenario("templated").openPullRequest("txt");
         List<String> issues = Stream.of("Fixed", "Mentioned")
-                .map(title -> "#" + server.sendAsAdministrator("POST", "/issues", Map.of("title", title)).path("number"))
+                .map(title -> "#"
+                        + server.sendAsAdministrator("POST", "/issues", Map.of("title", title))
+                                .path("number"))
                 .toList();
         String body = "Costs $1. Fixes " + issues.get(0) + "\n\n<!-- Fixes " + issues.get(1) + " -->";
         server.sendAsAdministrator("PATCH", "/pulls/" + pullRequest.getNumber(), Map.of("body", body));
         pullRequest.enterQueue().expectMerged();
         assertThat(readLandedMessage())
-                .startsWith("[" + pullRequest.getNumber() + "] templated\n\n" + body + " by mei\n\nclose " + issues.get(0) + "\n\nMergeq-");
+                .startsWith("[" + pullRequest.getNumber() + "] templated\n\n" + body + " by mei\n\nclose "
+                        + issues.get(0) + "\n\nMergeq-");
     }
 
     @Test
