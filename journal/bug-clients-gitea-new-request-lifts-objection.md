@@ -4,6 +4,6 @@ A model saw it as a tester, on Gitea 1.25.5: the author requested the review aga
 
 **Cause.** Only official reviews counted, and Gitea moves that status from a user's review to the new request.
 
-**Fix.** An official request stands for its reviewer's latest decision if that was a request for changes, and is not dismissed. **Test:** `GiteaClientIT.requestForChangesOutlastsANewRequestForAReview`.
+**Fix.** A request for changes by a possible assignee also counts if that review was requested again, until it is dismissed or its user approves. **Test:** `GiteaClientIT.requestForChangesOutlastsANewRequestForAReview`.
 
 **Cost.** Such a pull request waits, although Gitea's button would merge it.

@@ -7,4 +7,4 @@ A model found it as a tester, on Gitea 1.25.5.
 **Fix.** Each number in the title and the description is a candidate, and counts if the issue's timeline has a closing reference from this pull request.
 A reference in a comment or to another repository is still left out of the message. **Test:** `GiteaRulesIT.squashedCommitFollowsTheTemplateOnceThatMethodIsAllowed`.
 
-**Cost.** With that variable, one request for each reference, for up to 100.
+**Cost.** With that variable, two requests for each reference, for up to 100. The first shows that the issue exists: a model's review found that an unknown number's timeline has status 500.

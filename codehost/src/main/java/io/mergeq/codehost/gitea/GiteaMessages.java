@@ -108,6 +108,9 @@ final class GiteaMessages {
                 .map(match -> match.group(1))
                 .distinct()
                 .limit(MAX_REFERENCE_COUNT)
+                // The timeline of an unknown number has status 500.
+                .filter(number ->
+                        api.repository.findJsonTwice("/issues/" + number).isPresent())
                 .filter(number -> api.repository.findJsonTwice("/issues/" + number + "/timeline").stream()
                         .flatMap(Json::streamElements)
                         .anyMatch(event -> event.path("ref_action").asText().equals("closes")

@@ -15,7 +15,6 @@ import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.LandingConfig;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -182,7 +181,8 @@ final class GiteaReader {
         List<BranchRules.Review> reviews = new ArrayList<>();
         for (JsonNode review : reviewNodes) {
             // Only the latest review of a user is official. The field "stale" lags a push, so commits are compared.
-            if (!review.path("official").asBoolean() || review.path("dismissed").asBoolean()) {
+            if (!(review.path("official").asBoolean() || isDisplacedObjection(review, reviewNodes, timeline))
+                    || review.path("dismissed").asBoolean()) {
                 continue;
             }
             String state = review.path("state").asText();
@@ -199,9 +199,7 @@ final class GiteaReader {
             // A review against another branch is official by that branch's rule.
             boolean approved = state.equals("APPROVED")
                     && (protection.isKnownApprover(reviewer) || baseBranch.equals(protection.defaultBranch()));
-            if (approved
-                    || state.equals("REQUEST_CHANGES")
-                    || (state.equals("REQUEST_REVIEW") && hasRequestedChanges(reviewer, reviewNodes))) {
+            if (approved || state.equals("REQUEST_CHANGES")) {
                 reviews.add(new BranchRules.Review(
                         reviewer,
                         approved,
@@ -244,16 +242,17 @@ final class GiteaReader {
                 /* codeOwners= */ null);
     }
 
-    /** A new request for a review, which the author can make, takes the official status from the earlier reviews of {@code user}. */
-    private static boolean hasRequestedChanges(String user, List<JsonNode> reviews) {
-        return reviews.stream()
-                .filter(review -> review.at("/user/login").asText().equals(user)
-                        && Set.of("APPROVED", "REQUEST_CHANGES")
-                                .contains(review.path("state").asText()))
-                .max(Comparator.comparingLong(review -> review.path("id").asLong()))
-                .filter(review -> review.path("state").asText().equals("REQUEST_CHANGES")
-                        && !review.path("dismissed").asBoolean())
-                .isPresent();
+    /** A later request for a review, which the author can make, takes the official status from a request for changes. */
+    private boolean isDisplacedObjection(JsonNode review, List<JsonNode> reviews, GiteaTimeline timeline) {
+        String user = review.at("/user/login").asText();
+        long id = review.path("id").asLong();
+        return review.path("state").asText().equals("REQUEST_CHANGES")
+                && timeline.hasRequestedReviewAfter(user, timeline.findReviewTime(id))
+                && writers.getAssignees().contains(user)
+                && reviews.stream()
+                        .noneMatch(later -> later.path("id").asLong() > id
+                                && later.at("/user/login").asText().equals(user)
+                                && later.path("state").asText().equals("APPROVED"));
     }
 
     private List<String> listOpenDependencies(JsonNode pull, GiteaTimeline timeline) {

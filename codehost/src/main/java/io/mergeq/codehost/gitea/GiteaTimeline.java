@@ -67,6 +67,12 @@ record GiteaTimeline(List<JsonNode> events) {
                 .isPresent();
     }
 
+    boolean hasRequestedReviewAfter(String user, long time) {
+        return streamEvents("review_request")
+                .anyMatch(event -> getTime(event) > time
+                        && event.at("/assignee/login").asText().equals(user));
+    }
+
     boolean hasEverHadReview() {
         return streamEvents("review").findAny().isPresent();
     }

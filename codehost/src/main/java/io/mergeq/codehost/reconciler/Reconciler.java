@@ -129,7 +129,8 @@ final class Reconciler {
         return Streams.findLast(queue.listRecentFinalEntries(MAX_SEARCHED_VERDICT_COUNT).stream()
                         .filter(other -> other.isLanded() && other.ownCommits().contains(entry.commit())))
                 .filter(other -> other.verdict() instanceof Verdict.Landed landed
-                        && queue.getRepository().hasLandedEdits(entry.commit(), Objects.requireNonNull(landed.commit())))
+                        && queue.getRepository()
+                                .hasLandedEdits(entry.commit(), Objects.requireNonNull(landed.commit())))
                 .map(other -> entry.withVerdict(other.verdict()))
                 .orElse(entry);
     }

@@ -216,7 +216,7 @@ class GiteaRulesIT {
                         + server.sendAsAdministrator("POST", "/issues", Map.of("title", title))
                                 .path("number"))
                 .toList();
-        String body = "Costs $1. Fixes " + issues.get(0) + "\n\n<!-- Fixes " + issues.get(1) + " -->";
+        String body = "Costs $1, as in #99999. Fixes " + issues.get(0) + "\n\n<!-- Fixes " + issues.get(1) + " -->";
         server.sendAsAdministrator("PATCH", "/pulls/" + pullRequest.getNumber(), Map.of("body", body));
         pullRequest.enterQueue().expectMerged();
         assertThat(readLandedMessage())
