@@ -147,10 +147,7 @@ class GiteaClientIT extends AbstractResponseFaultIT {
                 false);
         administrator.sendJson("POST", "/admin/users", account);
         administrator.sendJson("PATCH", "/admin/users/operator", Map.of("admin", true, "login_name", "operator"));
-        gitea.sendAsAdministrator(
-                "POST",
-                "/issues/" + number + "/labels?sudo=operator",
-                Map.of("labels", List.of(CodeHostConfig.DEFAULT_LABEL)));
+        gitea.setLabel(number, "operator", true);
         assertThat(readPullRequest(createClient(), number).labelEvent())
                 .extracting(PullRequest.LabelEvent::user, PullRequest.LabelEvent::userCanWrite)
                 .containsExactly("operator", true);
