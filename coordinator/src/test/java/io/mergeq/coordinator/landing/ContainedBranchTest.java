@@ -97,6 +97,20 @@ class ContainedBranchTest {
     }
 
     @Test
+    void landsIfSuccessorOfContainerIsContainedInItsChild() throws IOException {
+        history.pushCommit("third", "second", Map.of("y/third", "3"));
+        history.pushCommit("whole", "third", Map.of("y/fourth", "4"));
+        submitBranches("whole", "first", "third");
+        queue.remote.getRemoteGit().runCommand("branch", "--force", "whole", "second");
+
+        history.branches.submitBranch("whole", new ChangeId("shortened"));
+
+        assertThat(history.landBranch("first")).isEqualTo(FIRST);
+        assertThat(history.landBranch("third")).containsOnlyKeys("x/second", "y/third");
+        queue.assertFailed("shortened", FailureReason.EMPTY_DIFF, "as part of change third");
+    }
+
+    @Test
     void landsIfSuccessorOfContainerLacksItsCommits() throws IOException {
         submitBranches("whole", "first");
         history.pushCommit("whole", "main", Map.of("y/other", "1"));

@@ -82,8 +82,10 @@ record BranchStack(
                         .noneMatch(member -> member.equals(previous) || containers.contains(member.getId())))
                 .toList();
         String tip = branch.tip().id();
-        List<AcceptedBranch> inherited =
-                listInheritedChanges(candidates, previous, Sets.difference(commitIds, Set.of(tip)));
+        // A container of the branch may wait for those changes.
+        List<AcceptedBranch> inherited = containers.isEmpty()
+                ? listInheritedChanges(candidates, previous, Sets.difference(commitIds, Set.of(tip)))
+                : List.of();
         List<AcceptedBranch> contained = omitContainedChanges(candidates).stream()
                 .filter(other -> !inherited.contains(other))
                 .toList();
@@ -127,8 +129,16 @@ record BranchStack(
                                 .contains(other.change().commit())
                         && !previous.change().commit().equals(other.change().commit()))
                 .toList();
-        return changes.stream()
-                        .allMatch(other -> innerCommits.contains(other.change().commit()))
+        // The successor may be stacked on such a child, and must not wait for a change that waits for it.
+        boolean hasOtherChild = candidates.stream()
+                .anyMatch(other -> !changes.contains(other)
+                        && changes.stream()
+                                .anyMatch(change ->
+                                        change.getId().equals(other.spec().parent())));
+        return !hasOtherChild
+                        && changes.stream()
+                                .allMatch(other ->
+                                        innerCommits.contains(other.change().commit()))
                 ? changes
                 : List.of();
     }
