@@ -13,10 +13,12 @@ import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.mainline.QueueMode;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.TargetSet;
 import io.mergeq.git.submission.AcceptedBranch;
 import io.mergeq.git.targets.GraphEdit;
 import io.mergeq.git.targets.Target;
@@ -49,7 +51,7 @@ final class AddedDependencies {
                 && hasRepository()) {
             Build check =
                     store.getView().getLedger().findChargedBuild(funded.build().id());
-            if (check != null && !isCheckOfPush(check)) {
+            if (check != null) {
                 runningChecks.put(check.getId(), check.getHead().getSpec());
             }
         } else if (event instanceof QueueEvent.BuildFinished finished) {
@@ -69,7 +71,7 @@ final class AddedDependencies {
     /** Adds to a check the dependencies that its targets lack on the mainline. A check of a new target alone would run nothing. */
     BuildRequest createRequest(Build slotHolder) {
         BuildRequest request = store.createBuildRequest(slotHolder);
-        if (request.kind() != BuildKind.MAINLINE_CHECK || !hasRepository() || isCheckOfPush(slotHolder)) {
+        if (request.kind() != BuildKind.MAINLINE_CHECK || !hasRepository() || isOnlyCheckOfPush(slotHolder)) {
             return request;
         }
         MutableGraph<String> graph = createPendingGraph();
@@ -151,10 +153,18 @@ final class AddedDependencies {
         return timeoutCount == 1 || change.getBuildRecords().stream().anyMatch(BuildRecord::isTimeout) ? 1 : 0;
     }
 
-    private boolean isCheckOfPush(Build slotHolder) {
+    /** Returns whether {@code slotHolder} checks a direct push, and cannot be the baseline of an earlier build on its targets. */
+    private boolean isOnlyCheckOfPush(Build slotHolder) {
+        QueueView queue = store.getView();
         BuildId id = Objects.requireNonNullElse(slotHolder.getSpec().parent(), slotHolder.getId());
-        return store.getView().getAttribution().getRunningChecks().stream()
-                .anyMatch(check -> check.build().equals(id) && check.purpose() == AttributionCheck.Purpose.DIRECT_PUSH);
+        return queue.getAttribution().getRunningChecks().stream()
+                .filter(check -> check.build().equals(id) && check.purpose() == AttributionCheck.Purpose.DIRECT_PUSH)
+                .anyMatch(check -> queue.getPendingChanges().stream()
+                        .filter(change -> TargetSet.intersectsSorted(
+                                check.targets(), change.getSpec().targets()))
+                        .flatMap(change -> change.getBuilds().stream())
+                        .noneMatch(build -> id.isAfter(build.getId())
+                                && build.getRecord().cancelReason() != CancelReason.INVALIDATED));
     }
 
     /** Returns {@code target} and those that it reaches in {@code graph}. */

@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.RulesVersion;
@@ -107,13 +108,32 @@ class AddedDependenciesTest {
         }
     }
 
+    /** An open bug: see journal/bug-verdict-new-target-check-is-empty.md. */
     @Test
-    void checkOfADirectPushIsNotExtended() {
+    void checkOfANewTargetOmitsAnUnrelatedBrokenTarget() {
+        Target target = new Target("new", List.of("new"), List.of());
+        submitChange("module", new GraphEdit(List.of("new"), List.of(target), false, "lib"), "new");
+        BuildId check = fundCheck("lib").getId();
+        applyCommand(new Command.FinishBuild(check, SESSION, BuildReport.of(BuildResult.FAILED)));
+        applyCommand(new AttributionCommand.DeclareMainlineFault(check, true));
+        List<String> targets = listRequestedTargets(fundCheck("new"));
+
+        assertThatThrownBy(() -> assertThat(targets).doesNotContain("lib"))
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checkOfADirectPushIsExtendedOnlyAfterABuild(boolean hasBuild) {
         submitChange("edge", createEdge("web", "lib"), "web");
+        if (hasBuild) {
+            fundBuild("edge");
+        }
         applyCommand(new AttributionCommand.FundCheck(
                 AttributionCheck.Purpose.DIRECT_PUSH, List.of("web"), ChangeId.MAINLINE, SESSION));
 
-        assertThat(listRequestedTargets(getLastBuild())).containsExactly("web");
+        assertThat(listRequestedTargets(getLastBuild())).isEqualTo(hasBuild ? List.of("lib", "web") : List.of("web"));
     }
 
     private static GraphEdit createEdge(String target, String dependency) {
