@@ -6,8 +6,8 @@ A second reader, also a model, had found the opposite case: a lone change waited
 **Cause.** If the probe that adds a file was declined in other words than the change, an empty commit served as evidence. The words differ whenever the hook quotes a path or a subject, and
 they are equal for a fixed message, so they show nothing.
 
-**Fix.** The empty probe and that comparison are gone. Every probe adds a new blob. If the first is declined, `HookProbes` copies up to four small files of the latest 20 commits, each in its own directory and with its extension.
-Only files with an extension of the change's own are copied: a second reader, a model, showed that a scanner that skips `*.md` accepted such a copy during its outage.
+**Fix.** The empty probe and that comparison are gone. Every probe adds a new blob. If the first is declined, `HookProbes` copies, for each extension, up to four small files of the latest 20 commits, each in its own directory and with its extension.
+The hook must accept a copy for each extension in the change: a second reader, a model, showed that a scanner that skips `*.md` accepted such a copy during its outage.
 An accepted copy counts only if six further pushes rule out a rate limit.
 
 | Option | Outcome |

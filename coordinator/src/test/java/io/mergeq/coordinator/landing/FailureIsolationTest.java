@@ -279,7 +279,8 @@ class FailureIsolationTest {
                 [ $1 = refs/heads/main ] || exit 0
                 git diff --quiet $2 $3 -- ':!*.md' || { echo 'scanner: connection refused'; exit 1; }
                 """);
-        queue.submitChange("valid", "x/Main.java", "1");
+        queue.submitChange(
+                queue.remote.createBranch("valid", Map.of("x/Main.java", "1", "x/notes.md", "1")), "x", null);
         queue.runBuilds("valid");
         runSteps(8);
 

@@ -9,6 +9,7 @@ import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -71,16 +72,31 @@ public final class HookCheck {
         return false;
     }
 
-    /** A hook may decline the first probe for its path or content, so this tries files like those that it has accepted. */
+    /**
+     * A hook may decline the first probe for its path or content, so this tries files like those that it has accepted. It may also skip
+     * some types of file, so it must accept each type that the landing has.
+     */
     private boolean isDeclinedUnlikeCopies(LandingIntent intent, String branchRef, PushRefusal refusal)
             throws GitException {
-        for (HookProbes.Sample sample : probes.listSamples(intent.baseCommit(), intent.getTipCommit())) {
-            String probe = probes.writeCopy(intent.baseCommit(), intent.commitTimeS(), sample);
-            if (isAccepted(runHooks(probe, branchRef), refusal)) {
-                return followsCommits(intent, branchRef, refusal, probe);
+        Optional<String> probe = Optional.empty();
+        for (String extension : probes.listExtensions(intent.baseCommit() + ".." + intent.getTipCommit())) {
+            probe = findAcceptedCopy(intent, branchRef, refusal, extension);
+            if (probe.isEmpty()) {
+                return false;
             }
         }
-        return false;
+        return probe.isPresent() && followsCommits(intent, branchRef, refusal, probe.get());
+    }
+
+    private Optional<String> findAcceptedCopy(
+            LandingIntent intent, String branchRef, PushRefusal refusal, String extension) throws GitException {
+        for (HookProbes.Sample sample : probes.listSamples(intent.baseCommit(), extension)) {
+            String probe = probes.writeCopy(intent.baseCommit(), intent.commitTimeS(), sample);
+            if (isAccepted(runHooks(probe, branchRef), refusal)) {
+                return Optional.of(probe);
+            }
+        }
+        return Optional.empty();
     }
 
     /** A rate limit would accept and decline pushes whatever their commits are. */

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -55,23 +56,25 @@ final class HookProbes {
         return writeCommit(tipCommit, commitTimeS, sample.copyPath(), content + "\n");
     }
 
-    /**
-     * Returns small files that the latest commits up to {@code tipCommit} added or modified, each of another directory. Each has the
-     * extension of a file that {@code declinedCommit} changes, because a hook may not scan other types.
-     */
-    List<Sample> listSamples(String tipCommit, String declinedCommit) throws GitException {
-        Set<String> extensions = new HashSet<>();
-        Matcher declinedEntry = readEntries(tipCommit + ".." + declinedCommit);
-        while (declinedEntry.find()) {
-            extensions.add(getExtension(declinedEntry));
+    /** Returns the extensions of the files that the commits of {@code range} add or modify. */
+    Set<String> listExtensions(String range) throws GitException {
+        Set<String> extensions = new TreeSet<>();
+        Matcher entry = readEntries(range);
+        while (entry.find()) {
+            extensions.add(getExtension(entry));
         }
+        return extensions;
+    }
+
+    /** Returns small files with {@code extension} that the latest commits up to {@code tipCommit} added or modified, each of another directory. */
+    List<Sample> listSamples(String tipCommit, String extension) throws GitException {
         List<Sample> samples = new ArrayList<>();
         Set<String> directories = new HashSet<>();
         Matcher entry = readEntries(tipCommit);
         while (directories.size() < MAX_SAMPLE_COUNT && entry.find()) {
             String directory = entry.group("directory");
             String blob = entry.group("blob");
-            if (extensions.contains(getExtension(entry)) && directories.add(directory) && isSmall(blob)) {
+            if (getExtension(entry).equals(extension) && directories.add(directory) && isSmall(blob)) {
                 samples.add(new Sample(blob, directory + "mergeq_hook_check_" + entry.group("name")));
             }
         }
