@@ -9,7 +9,7 @@ The test divides the suspicion timeout by 10, to 1 s, but not the worker's heart
 
 Both are correct suspicions of a silent worker. With the default of 10 s, neither causes one.
 
-**The test was wrong,** because it failed on a correct suspicion. Its successor has the same schedule, seed and timings. It requires that no fault targets the protected worker, and that its link to the coordinator is reset
-in each fault, while the other worker's never is. A stall cannot change that. Only `fault-tests/run git` still shows that the resets let a build run to its timeout.
+A successor that only counted the resets of the protected worker's link could not fail for a stall, but a second reader, a model, found it weaker. So the test keeps its assertion, schedule, seed and timings, and also
+requires that this link is reset in each fault, while the other worker's never is. It can still fail if a process stalls for 1 s.
 
-**Test.** `FaultScheduleIT.protectedWorkerIsNeverTargetedAndLeavesEachFaultyCoordinator`.
+**Test.** `FaultScheduleIT.protectedWorkerIsNeitherTargetedNorSuspected`.

@@ -22,9 +22,8 @@ class FaultScheduleIT {
     private static final String PROTECTED_WORKER = "worker-1";
     private static final int FAULT_COUNT = 16;
 
-    /** Any process that stalls for 1 s can make the leader suspect the protected worker, so this checks the resets that protect it. */
     @Test
-    void protectedWorkerIsNeverTargetedAndLeavesEachFaultyCoordinator(@TempDir Path directory)
+    void protectedWorkerIsNeitherTargetedNorSuspected(@TempDir Path directory)
             throws IOException, InterruptedException {
         StringWriter faults = new StringWriter();
         List<String> suspectedWorkers;
@@ -59,7 +58,7 @@ class FaultScheduleIT {
         }
 
         assertThat(faults.toString()).contains("worker-2", "coordinator-").doesNotContain(PROTECTED_WORKER);
-        assertThat(suspectedWorkers).isNotEmpty();
+        assertThat(suspectedWorkers).isNotEmpty().doesNotContain(PROTECTED_WORKER);
     }
 
     private static List<String> readSuspectedWorkers(FaultCluster cluster) throws IOException {
