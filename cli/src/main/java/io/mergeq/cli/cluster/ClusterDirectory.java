@@ -3,8 +3,6 @@ package io.mergeq.cli.cluster;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.mergeq.cli.ClientOptions;
-import io.mergeq.cli.CommandException;
-import io.mergeq.cli.ExitStatus;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.config.ClientTls;
 import io.mergeq.config.ClusterDefinition;
@@ -72,14 +70,14 @@ public record ClusterDirectory(Path root) {
                 MoreFiles.deleteRecursively(nodeDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
             }
         } else if (!listAllNodeDirectories().isEmpty()) {
-            throw new CommandException(
-                    ExitStatus.USAGE_ERROR, "--data-dir " + root + " already contains " + listAllNodeDirectories());
+            // Without the marker, no later attempt deletes the directories that the operator has prepared.
+            return;
         }
         PrivateFiles.replaceFile(getCreationMarker(), "");
     }
 
     void finishCreation() throws IOException {
-        Files.delete(getCreationMarker());
+        Files.deleteIfExists(getCreationMarker());
         FileSync.syncPath(root);
     }
 
