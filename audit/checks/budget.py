@@ -45,6 +45,8 @@ def check_slot_lifetimes(history: History) -> Cases:
 
 def check_refunds(history: History) -> Cases:
     coordinator_faults = [fault for fault in history.record.faults if fault["scope"] == "coordinators"]
+    transports = history.record.deliveries.values()
+    subscription_s = min((deliveries[0]["time"] for deliveries in transports if deliveries), default=0)
     for run in history.runs:
         faults = coordinator_faults + [
             fault for fault in history.record.worker_outages if fault["worker"] == run["worker"]
@@ -52,7 +54,11 @@ def check_refunds(history: History) -> Cases:
         if run["result"] and not any(
             fault["start"] - REFUND_TIMEOUT_S <= run["stop"] <= fault["end"] + RECONNECT_S for fault in faults
         ):
-            delay_s = history.get_delivery_time(history.slot_finished[run["build"]]) - run["stop"]
+            release = history.slot_finished[run["build"]]
+            delay_s = history.get_delivery_time(release) - run["stop"]
+            if run["stop"] < subscription_s:
+                # The mainline's first check can stop before the subscribers start. Until then, only the log has a time.
+                delay_s = max(release["time_s"] - run["stop"], history.get_delivery_time(release) - subscription_s)
             yield Promise.REFUND, delay_s <= REFUND_TIMEOUT_S, f"{run['build']} released {delay_s:.3f} s after its stop"
 
 
