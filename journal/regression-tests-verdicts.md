@@ -26,7 +26,7 @@ Each fix was disabled alone by a small edit of release 0.5, and its test was run
 | `raft-overtaken-three-times` | `MoveTest.changeThatArrivesDuringARoundIsPassedInOnlyTwoRounds` | A move does not extend its round | Fails |
 | `verdict-losing-worker-never-quarantined` | `FailureCauseTest.workersThatLoseEveryBuildAreQuarantined` | A pass contradicts no loss | Fails |
 | `verdict-idle-queue-lands-on-one-pass` | `FailureCauseTest.changeThatArrivesWithoutCapacityNeedsThePassesOfAnIdleQueue` | The number of passes is not computed again | Fails |
-| `healthy-workers-quarantined` | `WorkerMonitorTest.buildsThatAnOutageFailsAfterItsEndCauseNoQuarantine` | Builds from an outage count | Fails |
+| `healthy-workers-quarantined`, its fixed part | `WorkerMonitorTest.buildsThatAnOutageFailsAfterItsEndCauseNoQuarantine` | Builds from an outage count | Fails |
 | `deep-urgent-stack-stalls` | `AdaptivePlannerTest.moveOfADeepStackTakesLittleWorkAtOnce` | All moved changes are inserted at once | Fails |
 | `client-stacked-batch-kills-cluster` | `PendingChangeLimitTest.refusesAStackWhoseInheritedTargetsExceedALimit` | Admission ignores inherited targets | Fails |
 | `k30-limits-omit-memory` | `SubmissionAdmissionTest` | No reservations, and builds are not counted | 2 of 3 fail |

@@ -1,6 +1,7 @@
 package io.mergeq.planner.attribution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.Transition;
@@ -82,6 +83,24 @@ class WorkerMonitorTest {
 
         assertThat(attribution.planRound(0, /* includesAllMonitors= */ true))
                 .noneMatch(AttributionCommand.QuarantineWorker.class::isInstance);
+    }
+
+    /** An open bug: see journal/bug-healthy-workers-quarantined.md. */
+    @Test
+    void earlyFailuresOfABurstCauseNoQuarantine() {
+        applyCommand(new Control.SetBudget(10, "admin"));
+        applyCommand(new Command.OpenSession(new SessionId("large"), "large", 10));
+        IntStream.range(0, 10).forEach(index -> fundBuild("large"));
+        List<Build> builds = List.copyOf(machine.getView().getLedger().getSessionBuilds(new SessionId("large")));
+
+        for (Build build : builds.subList(5, 10)) {
+            applyCommand(new Command.FinishBuild(build.getId(), build.getSpec().session(), FAILURE));
+        }
+
+        List<Command> commands = attribution.planRound(0, /* includesAllMonitors= */ true);
+        assertThatThrownBy(() -> assertThat(commands).noneMatch(AttributionCommand.QuarantineWorker.class::isInstance))
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
     }
 
     /** Funds a build of a new change with a target of its own. */
