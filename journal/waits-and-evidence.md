@@ -73,3 +73,10 @@ with the relative change and its standard error. False rejections are means per 
 | `mixed` | 100 | 32.8 to 33.0, +0.4% (0.6) | 53.0 to 54.1, +2.0% (1.2) | 50.4 to 50.9, +0.9% (1.7) | 0.78 to 0.65 (0.07) |
 
 On `mixed`, 4.84 intermittent defects landed per run before, and 4.69 after (0.13). The changes were not measured one by one. The likely cause of the cost on `peak` is the stricter evidence: refuted failures no longer count, and a check must not pass before the failure ends.
+
+After the [last change of the hold rule](bug-verdict-defects-cycle-through-holds.md), the same comparison on the seeds from 9,001 gave:
+
+| Profile | Seeds | p50 | p99 | p95 time to fail | False rejections |
+| --- | --- | --- | --- | --- | --- |
+| `peak` | 80 | 37.0 to 37.8, +2.3% (0.2) | 51.2 to 56.1, +9.5% (0.9) | 47.5 to 50.3, +5.9% (0.6) | 0.55 to 0.47 (0.04) |
+| `mixed` | 80 | 33.0 to 32.9, -0.1% (0.7) | 53.5 to 54.3, +1.4% (1.5) | 51.0 to 50.3, -1.4% (2.3) | 0.72 to 0.60 (0.08) |
