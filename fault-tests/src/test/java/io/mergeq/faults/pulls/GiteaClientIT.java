@@ -211,6 +211,8 @@ class GiteaClientIT extends AbstractResponseFaultIT {
     void requestForChangesOutlastsANewRequestForAReview() throws IOException {
         String objector = TestHost.WRITERS.get(2);
         long number = openPullRequest("objected", true);
+        gitea.sendAsAdministrator(
+                "PATCH", "/branch_protections/main", Map.of("block_on_official_review_requests", false));
         CodeHost client = createClient();
         String commit = readPullRequest(client, number).headCommit();
         gitea.submitReview(number, objector, commit, false);
