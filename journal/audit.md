@@ -528,6 +528,17 @@ These ran on `98e4f8d1` with seed 1, in every mode, beside other clusters at a l
 
 `fault-tests/run git` failed on that commit, because [a hanging change got no verdict](bug-verdict-hang-gets-no-verdict-under-faults.md), and passed once after the fix. On release 0.4 it had failed because a hold reversed a conflict.
 
+Later runs, also with seed 1 and on three or four cores each:
+
+| Scenario | Commit | Result |
+| --- | --- | --- |
+| `incidents-with-jobs` | `b806636f` | Passed |
+| `ci-platforms` | `b806636f` and later | Failed for [a fault of the checker](bug-audit-counts-its-own-start.md). One of two records passes the corrected one |
+| `urgency` | `72c106a9` and later | Passed in git mode. In simulated mode, one run was aborted at a load of 150, and a later one passed |
+| `five-coordinators`, simulated | `c6c6f4f3` | Failed at a load of 130 to 370: twice, a coordinator was not ready in time beside a dead one. No other property was violated |
+
+`fault-tests/run dead-coordinator --coordinators 5` missed the same limit at a load of up to 160, with 19 to 30 s against 15 s. Five idle coordinators restart in about 8 s, so the overload is the likely cause, but that is not shown.
+
 ### Many workers on one machine
 
 `c6c6f4f3` replayed an hour of `scale-10x`, seed 43, at speedup 15 on 300 worker processes. With the coordinators and the client they had 9 cores, at a load of 160 to 330, and used about 40 GB.
