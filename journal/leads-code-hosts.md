@@ -42,3 +42,4 @@ Models that read the code suspected these faults. Nothing ran against the real G
 | A requested reviewer whose approval was dismissed blocks a pull request on Gitea | By reading, yes. That is the rule for a code owner's stale approval, and the manual gives the remedies |
 | A required check in the state `warning` blocks the queue, but not Gitea's button | A tester saw that on 1.25.5. Gitea 1.24 blocks it too, and go-gitea/gitea#37048 restores that and was backported, because Jenkins reports failed tests as `warning`. Accepting it would land those, so it still counts as failed |
 | A status quotes a hook in a public repository | No. The headline ends before the remote's text, as `WaitStatusTest` shows |
+| A stacked pull request that is not queued, and whose head is already on the mainline, is retargeted without end on Gitea | By reading, yes: Gitea answers status 500 for the new base. Not run, and not fixed |

@@ -50,8 +50,8 @@ Each fix was disabled by a small edit in a copy of the project, many at once, an
 | `client-http-contract-gaps` | `ReadRoutesTest.headHasTheStatusOfGet`, `ReadRoutesTest.filtersByATargetOfTheGreatestLength`, `ReadRoutesTest.namesInvalidQueryParameter`, `FailureCauseTest.changeWithTheIdOfAChecksHeadIsAnOrdinaryChange` | Each of the four fixes is removed | Fails |
 | `dead-workers-called-outdated` | `ExplanationRoutesTest.doesNotCallAbsentWorkersOutdated` | The old text is always used | Fails |
 | `fix-told-to-wait` | `ExplanationRoutesTest.saysThatAChangeIsBeingBuiltDuringAnOutage` | The same | Fails |
-| `estimate-of-zero` | `ExplanationRoutesTest.givesNoEstimateOfZeroBehindADependencyThatAwaitsItsVerdict`, `OutagePageIT.dependencyThatAwaitsItsVerdict` | The filter is removed | Fails, but not run: `OutagePageIT.dependencyThatAwaitsItsVerdict` |
-| `page-details` | `ClusterPageIT.removesTheNoticeOfAnInvalidLinkAtASignIn`, `ClusterPageIT.showsALostWorkerDeadCoordinatorsAndAControlWithAnUnknownResult`, `OutagePageIT.workerThatFailsTwoJobs`, `OutagePageIT.directPushesOntoABrokenMainline` | The page of release 0.4; quarantines are not joined | Not run |
+| `estimate-of-zero` | `ExplanationRoutesTest.givesNoEstimateOfZeroBehindADependencyThatAwaitsItsVerdict`, `OutagePageIT.dependencyThatAwaitsItsVerdict` | The filter is removed | The first fails. The second passes without the fix |
+| `page-details` | `ClusterPageIT.removesTheNoticeOfAnInvalidLinkAtASignIn`, `ClusterPageIT.showsALostWorkerDeadCoordinatorsAndAControlWithAnUnknownResult`, `OutagePageIT.workerThatFailsTwoJobs`, `OutagePageIT.directPushesOntoABrokenMainline` | The page of release 0.4; quarantines are not joined | The two of `OutagePageIT` fail, one at a timeout. The others were not run |
 | `pulls-contained-stays-open` | `ReconcilerTest.pullRequestThatLandedAsPartOfAnotherIsMarkedMergedWhicheverReplyIsLost`, `ContainedEditsTest.revertedEditsAreAbsent` | No attempt counts as empty; edits are always present | Fails |
 | `pulls-pushed-child-retried-forever` | `ReconcilerTest.childThatWasPushedDirectlyIsRetargetedIfPossibleAndEnded`, `GiteaClientIT.landedPullRequestThatStillTargetsItsParentIsClosed` | Neither a new base nor a closing | Fails |
 | `pulls-button-deletion-withdraws-child` | `ReconcilerTest.queuedChildKeepsItsApprovalIfTheMergeButtonRetargetsIt` | A new base counts as a rewrite | Fails |

@@ -8,7 +8,7 @@ Gitea was 1.25.5, and GitHub was the test server. The machine was shared, with a
 
 ## The benchmark
 
-Two runs of `benchmarks/run pull-requests` side by side starved their four cores. The one on Gitea was stopped. With `--github`, the mainline had exactly the 245 approved commits and every limit held, but two of 300 scenarios timed out.
+Two runs of `benchmarks/run pull-requests` side by side starved their four cores. The one on Gitea was stopped, and so was its repetition, which also lacked CPU. With `--github`, the mainline had exactly the 245 approved commits and every limit held, but two of 300 scenarios timed out.
 One was a failed pull request that kept its label for over 340 s, while a backlog exhausted the limit on writes. Deferred writes compete for that limit without an order, which probably explains it.
 
 ## The manual and the upgrade steps
@@ -31,3 +31,5 @@ had sent a push, or when Gitea had applied one and before the reply. A checker c
 In a rolling upgrade from 0.4 with merge commits, the worker and then each coordinator was upgraded while a stacked change was pending. Five leaders died after a push to the mainline, the first of them on 0.4.
 Of 30 pull requests, 25 landed, 6 of them stacked. None landed twice, unqualified or before its parent, and each showed its result. The checker flagged one attempt, `pr-20-1`, because its list had no reasons.
 That attempt had failed as `parent_not_landed`, which the checker permits, and the next one landed.
+
+With squash and without an upgrade, six leaders died, three of them before and two after a push to the mainline. Of 25 pull requests, 24 landed, and the checker found no problem.
