@@ -12,6 +12,7 @@ import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.queue.FailureReason;
 import java.util.Arrays;
+import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
 
 class StatusMapperTest {
@@ -22,7 +23,8 @@ class StatusMapperTest {
         assertSameNames(BuildResult.values(), BuildDetail.Result.values());
         assertSameNames(CancelReason.values(), BuildDetail.Cancellation.values());
         assertSameNames(FailureReason.values(), VerdictDetail.Reason.values());
-        assertSameNames(HoldReason.values(), Hold.values());
+        // Clients of release 0.4 refuse an unknown hold reason, so the API omits this one.
+        assertSameNames(EnumSet.complementOf(EnumSet.of(HoldReason.CONTAINED)).toArray(Enum[]::new), Hold.values());
     }
 
     private static void assertSameNames(Enum<?>[] expected, Enum<?>[] actual) {
