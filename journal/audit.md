@@ -537,7 +537,8 @@ Later runs, also with seed 1 and on three or four cores each:
 | `urgency` | `72c106a9` and later | Passed in git mode. In simulated mode, one run was aborted at a load of 150, and a later one passed |
 | `five-coordinators`, simulated | `c6c6f4f3` | Failed at a load of 130 to 370: twice, a coordinator was not ready in time beside a dead one. No other property was violated |
 
-`fault-tests/run dead-coordinator --coordinators 5` missed the same limit at a load of up to 160, with 19 to 30 s against 15 s. Five idle coordinators restart in about 8 s, so the overload is the likely cause, but that is not shown.
+`fault-tests/run dead-coordinator --coordinators 5` missed the same limit at a load of up to 160, with 19 to 30 s against 15 s. On 16 idle cores it passed at `7fa7d2ce`, with 4.6 to 4.8 s. The audit's scenario was not repeated.
+`upgrade-from-0.2` passed again at that commit, in git mode with seed 57.
 
 ### Many workers on one machine
 
