@@ -73,4 +73,44 @@ class LiveLogsIT {
                     .isEqualTo(cluster.createClient().getBuildLog("b1").text());
         }
     }
+
+    @Test
+    void theLogOfABuildWithJobsIsThatOfTheDecidingJob() throws IOException {
+        TestRemote remote = new TestRemote(directory);
+        Path signals = Files.createDirectory(directory.resolve("signals"));
+        remote.pushToMainline(Map.of(".mergeq/jobs.yaml", """
+            format: mergeq-jobs/1
+            jobs:
+              - {name: lint, command: echo output of lint}
+              - name: test
+                command: until [ -e '%s/release' ]; do sleep 0.1; done; echo output of test; [ ! -e defect ]
+            """.formatted(signals)));
+        remote.createBranch("change", Map.of("defect", ""));
+        try (ProcessCluster cluster = ProcessCluster.start(
+                directory.resolve("cluster"),
+                "--coordinators=1",
+                "--workers=1",
+                "--budget=2",
+                "--repository=" + remote.getUrl(),
+                "--build-command=true",
+                "--sandbox-read=" + signals)) {
+            QueueClient client = cluster.createClient();
+            cluster.runCommand("submit", "--id=change", "--ref=change").assertSuccess();
+            ProcessCluster.waitUntil(
+                    "the log of lint",
+                    () -> cluster.runCommand("logs", "change", "--job=lint")
+                            .standardOutput()
+                            .endsWith("mergeq: passed\n"));
+            String build = client.getChange("change").builds().get(0).id();
+
+            assertThat(client.getBuildLog(build)).isEqualTo(new BuildLog(build, "", 0, false));
+
+            Files.createFile(signals.resolve("release"));
+            ProcessCluster.waitUntil(
+                    "the log of the build",
+                    () -> cluster.runCommand("logs", "--build", build)
+                            .standardOutput()
+                            .contains("output of test\nmergeq: failed"));
+        }
+    }
 }

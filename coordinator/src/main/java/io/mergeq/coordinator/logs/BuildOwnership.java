@@ -1,39 +1,27 @@
 package io.mergeq.coordinator.logs;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.grpc.Status;
 import io.mergeq.config.WorkerCredential;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.rpc.WorkerAuthenticator;
 import io.mergeq.coordinator.storage.CursorExpiredException;
-import io.mergeq.coordinator.storage.HistoryReader;
-import io.mergeq.coordinator.storage.LoggedEvent;
-import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.JobStatus;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 
 /**
  * Decides whether a worker's credential may supply a build's log. The ledger forgets a build's session when it releases
- * the slot, which often precedes the upload, so the sessions of finished builds come from the event log. Thread-safe.
+ * the slot, which often precedes the upload, so the sessions of finished builds come from the event log. Each method blocks
+ * for a few seconds at most, and throws a {@link io.grpc.StatusRuntimeException} without a quorum. Thread-safe.
  */
 final class BuildOwnership {
-    /** At the scale target, this many events span more than the five minutes for which a worker repeats an upload. */
-    private static final int MAX_EVENT_COUNT = 100_000;
-
-    private static final int EVENTS_PER_READ = 1_000;
-
     private final QueueService service;
-    private final Cache<BuildId, SessionId> finishedSessions =
-            CacheBuilder.newBuilder().maximumSize(MAX_EVENT_COUNT).build();
-    private final Cache<BuildId, BuildId> parentsByRun =
-            CacheBuilder.newBuilder().maximumSize(MAX_EVENT_COUNT).build();
-    private long lastSequence;
+    private final RecentBuildIndex recentBuilds;
 
     /** How the caller relates to a build. */
     enum Relation {
@@ -43,22 +31,18 @@ final class BuildOwnership {
         NONE
     }
 
-    BuildOwnership(QueueService service) {
+    BuildOwnership(QueueService service, RecentBuildIndex recentBuilds) {
         this.service = service;
+        this.recentBuilds = recentBuilds;
     }
 
-    /** Blocks for a few seconds at most, and throws a {@link io.grpc.StatusRuntimeException} without a quorum. */
     Relation findCallerRelation(BuildId id) {
         WorkerCredential caller = WorkerAuthenticator.getCaller();
         try {
-            Optional<SessionId> running = service.readState(
-                            view -> Optional.ofNullable(view.getLedger().findChargedBuild(id))
-                                    .map(Build::getSpec))
-                    .join()
-                    .map(this::recordParent)
-                    .map(BuildSpec::session);
-            Optional<SessionId> session = running.isPresent() ? running : findFinishedSession(id);
-            if (session.isEmpty() || !caller.ownsSession(session.get().value())) {
+            Optional<RecentBuildIndex.Owner> running =
+                    findRunningBuild(id).map(BuildRecord::spec).map(RecentBuildIndex.Owner::of);
+            Optional<RecentBuildIndex.Owner> owner = running.isPresent() ? running : recentBuilds.findOwner(id);
+            if (owner.isEmpty() || !caller.ownsSession(owner.get().session().value())) {
                 return Relation.NONE;
             }
             return running.isPresent() ? Relation.OWNS_RUNNING_BUILD : Relation.OWNS_FINISHED_BUILD;
@@ -67,36 +51,32 @@ final class BuildOwnership {
         }
     }
 
-    /** Returns the build of {@code run}, if that is the run of a job for which {@link #findCallerRelation} found a session. */
-    Optional<BuildId> findParent(BuildId run) {
-        return Optional.ofNullable(parentsByRun.getIfPresent(run));
-    }
-
-    private BuildSpec recordParent(BuildSpec spec) {
-        if (spec.parent() != null) {
-            parentsByRun.put(spec.id(), spec.parent());
-        }
-        return spec;
-    }
-
-    private synchronized Optional<SessionId> findFinishedSession(BuildId id) throws CursorExpiredException {
-        HistoryReader history = service.getHistory();
-        long endSequence = history.getLastEventSequence();
-        lastSequence =
-                Math.max(lastSequence, Math.max(history.getFirstEventSequence() - 1, endSequence - MAX_EVENT_COUNT));
-        while (lastSequence < endSequence) {
-            List<LoggedEvent> events = history.readEvents(lastSequence, EVENTS_PER_READ);
-            for (LoggedEvent logged : events) {
-                if (logged.event() instanceof QueueEvent.BuildFinished finished) {
-                    finishedSessions.put(finished.build().id(), finished.build().session());
-                } else if (logged.event() instanceof QueueEvent.JobUpdated updated) {
-                    finishedSessions.put(
-                            updated.run().spec().id(),
-                            recordParent(updated.run().spec()).session());
-                }
+    /** Returns the build whose result is that of the job's {@code run}, or will be once its worker has reported it. */
+    Optional<BuildId> findDecidedBuild(BuildId run, boolean runFailed) {
+        try {
+            Optional<BuildId> parent = recentBuilds.findOwner(run).flatMap(RecentBuildIndex.Owner::parent);
+            if (parent.isEmpty()) {
+                return parent;
             }
-            lastSequence = events.isEmpty() ? endSequence : lastSequence + events.size();
+            Optional<BuildRecord> running = findRunningBuild(parent.get());
+            boolean isDeciding = running.isPresent()
+                    ? isDecidingRun(running.get().jobs(), run, runFailed)
+                    : recentBuilds.findDecidingRun(parent.get()).equals(Optional.of(run));
+            return isDeciding ? parent : Optional.empty();
+        } catch (CompletionException | CursorExpiredException e) {
+            throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
         }
-        return Optional.ofNullable(finishedSessions.getIfPresent(id));
+    }
+
+    private static boolean isDecidingRun(List<JobStatus> jobs, BuildId run, boolean runFailed) {
+        return runFailed
+                ? jobs.stream().anyMatch(job -> run.equals(job.run()))
+                : jobs.stream().allMatch(job -> run.equals(job.run()) || job.result() == BuildResult.PASSED);
+    }
+
+    private Optional<BuildRecord> findRunningBuild(BuildId id) {
+        return service.readState(view -> Optional.ofNullable(view.getLedger().findChargedBuild(id))
+                        .map(Build::getRecord))
+                .join();
     }
 }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.rpc.WorkerAuthenticator;
+import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.mainline.QueueMode;
 import io.mergeq.protocol.logs.BuildLogProto;
@@ -32,14 +33,20 @@ public final class ClusterLogStore implements BuildLogReader {
     private static final long PEER_TIMEOUT_MS = 1_500;
 
     private final QueueService service;
+    private final RecentBuildIndex recentBuilds;
     private final LiveLogEndpoint liveLogs;
     private final LocalLogStore localStore;
     private final NodeTransport transport;
     private final StoredLogCache storedLogs = new StoredLogCache(this::findStoredLog);
 
     private ClusterLogStore(
-            QueueService service, LiveLogEndpoint liveLogs, LocalLogStore localStore, NodeTransport transport) {
+            QueueService service,
+            RecentBuildIndex recentBuilds,
+            LiveLogEndpoint liveLogs,
+            LocalLogStore localStore,
+            NodeTransport transport) {
         this.service = service;
+        this.recentBuilds = recentBuilds;
         this.liveLogs = liveLogs;
         this.localStore = localStore;
         this.transport = transport;
@@ -50,12 +57,13 @@ public final class ClusterLogStore implements BuildLogReader {
             Path dataDirectory, NodeTransport transport, WorkerAuthenticator workers, QueueService service)
             throws IOException {
         LocalLogStore localStore = new LocalLogStore(dataDirectory, MAX_FAILED_LOG_BYTES, MAX_OTHER_LOG_BYTES);
-        BuildOwnership ownership = new BuildOwnership(service);
+        RecentBuildIndex recentBuilds = new RecentBuildIndex(service);
+        BuildOwnership ownership = new BuildOwnership(service, recentBuilds);
         LiveLogEndpoint liveLogs = new LiveLogEndpoint(ownership);
         workers.addService(liveLogs);
         workers.addService(new LogUploadEndpoint(localStore, ownership));
         transport.addPeerService(new LogReadEndpoint(localStore));
-        return new ClusterLogStore(service, liveLogs, localStore, transport);
+        return new ClusterLogStore(service, recentBuilds, liveLogs, localStore, transport);
     }
 
     @Override
@@ -71,11 +79,21 @@ public final class ClusterLogStore implements BuildLogReader {
     }
 
     private Optional<LogChunk> findChunk(BuildId build, long offset) throws IOException {
-        Optional<LogChunk> liveChunk = liveLogs.findChunk(build, offset);
+        BuildId source = selectSource(build);
+        Optional<LogChunk> liveChunk = liveLogs.findChunk(source, offset);
         if (liveChunk.isPresent()) {
             return liveChunk;
         }
-        return storedLogs.findLog(build).map(log -> LogChunk.fromLog(log, offset, true));
+        return storedLogs.findLog(source).map(log -> LogChunk.fromLog(log, offset, true));
+    }
+
+    /** The upload of a job's log can precede the report that decides the build, so only the event log is sure of that job. */
+    private BuildId selectSource(BuildId build) throws IOException {
+        try {
+            return recentBuilds.findDecidingRun(build).orElse(build);
+        } catch (CursorExpiredException e) {
+            throw new IOException("cannot read the events of build " + build + ": " + e.getMessage(), e);
+        }
     }
 
     private Optional<byte[]> findStoredLog(BuildId build) throws IOException {

@@ -71,11 +71,11 @@ final class LogUploadEndpoint extends LogUploadServiceGrpc.LogUploadServiceImplB
         }
     }
 
-    /** Verdicts and faults name builds, so a build with jobs gets the log of a job: a failed one, or else the first to end. */
+    /** Verdicts and faults name builds, so a build with jobs gets the log of the job that decides it. */
     private void storeContent(BuildId build, boolean failed, byte[] content) throws IOException {
+        Optional<BuildId> parent = ownership.findDecidedBuild(build, failed);
         store.storeLog(build, failed, content);
-        Optional<BuildId> parent = ownership.findParent(build);
-        if (parent.isPresent() && (failed || store.findLog(parent.get()).isEmpty())) {
+        if (parent.isPresent()) {
             store.storeLog(parent.get(), failed, content);
         }
     }
