@@ -40,7 +40,4 @@ Each fix was disabled alone by a small edit of release 0.5, and its test was run
 | `verdict-earlier-check-releases-rewrite-holds` | `HeldChangeTest.checkFromBeforeAForcePushEndsNoHold` | Any verified push ends the hold | 2 of 2 fail |
 | `verdict-new-dependency-fails-valid-change` | `AddedDependenciesTest.failureBehindANewEdge*` | Named targets are kept | 2 of 2 fail |
 | `verdict-new-target-check-is-empty` | `AddedDependenciesTest.check*` | Checks are not extended | 2 of 2 fail |
-| `k37-wrong-conflict-named` | `ReportingTest` | Not run: the fix is a text, which the test compares | |
 | `k28-false-rejections` | `known-bugs/k28-false-rejections.py` | Open | |
-
-`LargeEntryCacheTest`, which covers another part of `k30-limits-omit-memory`, and `OversizedStacksTest` were not run without their fixes.
