@@ -15,7 +15,7 @@ whole substitutions by their text. One of its own insertions, `|| accept`, turne
 | A substitution | Only a predicate's own status 1 is accepted. `exec` and `exit` are functions, so the pending signal is handled first. Status 75 is kept |
 | `<(a)` | Its output is held until `a` has ended, so the reader cannot finish first |
 | A block where Bash ignores `set -e` | Refused if any failure could be lost, following functions to a fixed point. Conditions count too |
-| A script in a variable or on standard input | Refused. No static rewrite can be exact |
+| A script in a variable or on standard input | Refused, unless the variable is a [constant](bug-builds-known-k15-hidden-failure.md) |
 
 Depth, length, the number of functions and the size of the result have limits.
 

@@ -53,7 +53,8 @@ record NestedScript(
     }
 
     /** Finds the script in the {@code words} of a simple command. The output of a program counts as a script file. */
-    static Optional<NestedScript> findScript(List<Word> words, Function<String, List<Statement>> parser) {
+    static Optional<NestedScript> findScript(
+            List<Word> words, ConstantVariables variables, Function<String, List<Statement>> parser) {
         int nameIndex = Command.findNameIndex(words);
         String name = words.isEmpty() ? "" : words.get(nameIndex).value();
         if (name.equals("eval") || name.equals("trap")) {
@@ -62,15 +63,19 @@ record NestedScript(
                 arguments = arguments.subList(1, arguments.size());
             }
             return name.equals("eval")
-                    ? createScript(Kind.EVAL, arguments, Optional.empty(), parser)
-                    : createScript(Kind.TRAP, findTrapAction(arguments), Optional.empty(), parser);
+                    ? createScript(Kind.EVAL, arguments, Optional.empty(), variables, parser)
+                    : createScript(Kind.TRAP, findTrapAction(arguments), Optional.empty(), variables, parser);
         }
         for (int index = 0; index < words.size(); index++) {
             if (index < words.size() - 1
                     && (name.equals("script") || (name.equals("flock") && followsLockFile(words, index)))
                     && words.get(index).value().matches("-[a-z]*c|--command")) {
                 return createScript(
-                        Kind.OTHER_SHELL, words.subList(index + 1, index + 2), Optional.of(words.get(0)), parser);
+                        Kind.OTHER_SHELL,
+                        words.subList(index + 1, index + 2),
+                        Optional.of(words.get(0)),
+                        variables,
+                        parser);
             }
             if (isShell(words.get(index))) {
                 int operandIndex = findOperandIndex(words, index);
@@ -81,6 +86,7 @@ record NestedScript(
                             canRunBash(words, index) ? Kind.BASH : otherKind,
                             List.of(words.get(operandIndex)),
                             Optional.of(words.get(index)),
+                            variables,
                             parser);
                 }
             }
@@ -134,7 +140,12 @@ record NestedScript(
     }
 
     private static Optional<NestedScript> createScript(
-            Kind kind, List<Word> words, Optional<Word> shell, Function<String, List<Statement>> parser) {
+            Kind kind,
+            List<Word> arguments,
+            Optional<Word> shell,
+            ConstantVariables variables,
+            Function<String, List<Statement>> parser) {
+        List<Word> words = arguments.stream().map(variables::resolveWord).toList();
         if (words.isEmpty() || (words.size() == 1 && words.get(0).isCommandOutput())) {
             return Optional.empty();
         }

@@ -128,7 +128,9 @@ final class Prelude {
             mergeq_start_exit() { mergeq_statuses[BASHPID]=$?; return "${mergeq_statuses[BASHPID]}"; };
             mergeq_exit() {
               local mq_status=$? mq_first=${mergeq_statuses[BASHPID]-};
-              [ "${1-}" != -- ] || shift; mq_status=${1-$mq_status};
+              [ "${1-}" != -- ] || shift;
+              [ $# -le 1 ] || { echo "exit: too many arguments" >&2 || :; set -- 1; };
+              mq_status=${1-$mq_status};
               if [ -n "$mq_first" ] && [ "${1-0}" = 0 ]; then mq_status=$mq_first; [ "$mq_first" != 0 ] || mergeq_wait_for_jobs remaining || mq_status=$?; fi;
               mergeq_status=$mq_status;
             };

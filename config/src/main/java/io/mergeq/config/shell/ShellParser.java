@@ -17,6 +17,7 @@ final class ShellParser {
 
     private final String text;
     private final ShellScanner scanner;
+    private final ConstantVariables variables;
 
     /** The parts of the command that is being parsed. */
     private static final class Parts {
@@ -25,18 +26,21 @@ final class ShellParser {
         final List<List<Statement>> bodies = new ArrayList<>();
     }
 
-    private ShellParser(String text, int depth) {
+    private ShellParser(String text, int depth, ConstantVariables variables) {
         this.text = text;
+        this.variables = variables;
         this.scanner = new ShellScanner(text, depth, this::parseBlock);
     }
 
     /** Returns the top-level statements of {@code text}, which ends with a line feed. */
     static List<Statement> parseScript(String text) {
-        return parseScript(text, 0);
+        List<Statement> statements = parseScript(text, 0, ConstantVariables.NONE);
+        ConstantVariables variables = ConstantVariables.findVariables(text, statements);
+        return variables.valuesByName().isEmpty() ? statements : parseScript(text, 0, variables);
     }
 
-    private static List<Statement> parseScript(String text, int depth) {
-        ShellParser parser = new ShellParser(text, depth);
+    private static List<Statement> parseScript(String text, int depth, ConstantVariables variables) {
+        ShellParser parser = new ShellParser(text, depth, variables);
         List<Statement> statements = parser.parseBlock();
         if (!parser.scanner.isAtEnd()) {
             throw parser.scanner.createSyntaxError("it closes a block that is not open");
@@ -114,7 +118,10 @@ final class ShellParser {
             throw ShellScanner.createError(text, start + 1, AmbiguityCheck.SCRIPT_ON_INPUT);
         }
         Optional<NestedScript> nestedScript = kind == Kind.SIMPLE
-                ? NestedScript.findScript(parts.words, nestedText -> parseScript(nestedText, scanner.getDepth()))
+                ? NestedScript.findScript(
+                        parts.words,
+                        variables,
+                        nestedText -> parseScript(nestedText, scanner.getDepth(), ConstantVariables.NONE))
                 : Optional.empty();
         Command command = new Command(
                 kind,

@@ -24,6 +24,8 @@ class ShellScriptTest {
                 "false; true",
                 "status=1; trap 'exit $status' EXIT; exit 0",
                 "false || exit $(echo $?)",
+                "statuses='0 1'; exit $statuses",
+                "trap 'exit 0 0' EXIT",
                 "flock /dev/null sh -c 'false; true'",
                 "a-b() { false; true; }; a-b",
                 "a-b() { true; }\necho $(a-b; false; true)",
@@ -359,12 +361,47 @@ class ShellScriptTest {
     void failedTestInAnotherShellTrapOrJobFailsTheCommandUnlessItIsRefused() throws Exception {
         assertThat(runCommand("sh -c 'sh -c false; true'")).isEqualTo(1);
         assertThat(runCommand("trap 'failing && echo done' EXIT; true")).isEqualTo(1);
-        assertThatIllegalArgumentException()
-                .isThrownBy(() -> runCommand("script='sh unit.sh && echo ok; echo done'; bash -c \"$script\""))
-                .withMessageContaining("write its commands in single quotes");
+        assertThat(runCommand("script='false && echo ok; echo done'; bash -c \"$script\""))
+                .isEqualTo(1);
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> runCommand("sh unit.sh & sleep 1"))
                 .withMessageContaining("add 'wait'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "s='@ && true; true'; bash -c \"$s\"",
+                "s=\"@ | cat; echo 'a'\"\nfor i in 1 2; do sh -c \"${s}\" name; done",
+                "s='! true || @ && true'; eval \"$s\" '; true'",
+                "s='@ && true'; trap \"$s\" EXIT",
+                "s='echo $(@)'; t='exit 0'; f() { : `bash -c \"$s\"`; }; f; eval \"$t\"",
+                "s='a && b'; test \"$s\" = 'a && b'; @"
+            })
+    void checksTheScriptInAConstantVariable(String template) throws Exception {
+        assertThat(runCommand(template.replace("@", "true"))).isZero();
+        assertThat(runCommand(template.replace("@", "false"))).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "s='a; b'; s='c; d'; bash -c \"$s\"",
+                "s='a; b'; echo \"$s\"; bash -c \"$s\"",
+                "s='a; b'; eval $s",
+                "s=\"$t\"; bash -c \"$s\"",
+                "s='a; b' true; bash -c \"$s\"",
+                "test -d x && s='a; b'; bash -c \"$s\"",
+                "(s='a; b'); bash -c \"$s\"",
+                "bash -c \"$s\"; s='a; b'",
+                "s='a; b'; . ./settings; bash -c \"$s\"",
+                "s='a; b'; eval \"$(./settings)\"; bash -c \"$s\"",
+                "s='a; b'; bash -c 'eval \"$s\"'"
+            })
+    void refusesTheScriptInAnyOtherVariable(String command) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ShellScript.createScript(command))
+                .withMessageContaining("write its commands in single quotes");
     }
 
     @ParameterizedTest
