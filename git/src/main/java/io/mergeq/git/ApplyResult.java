@@ -22,8 +22,16 @@ public record ApplyResult(
         List<String> commits,
         Set<ChangeId> emptyChanges,
         @Nullable Failure failure) {
-    /** A merge conflict of {@code change}, or another reason for which it has no commit. */
-    public record Failure(ChangeId change, String message) {
+    /**
+     * A merge conflict of {@code change}, or another reason for which it has no commit.
+     *
+     * @param isCommitMissing whether the repository no longer has the submitted commit
+     */
+    public record Failure(ChangeId change, String message, boolean isCommitMissing) {
+        public Failure(ChangeId change, String message) {
+            this(change, message, false);
+        }
+
         public BuildReport toBuildReport() {
             return new BuildReport(
                     BuildResult.FAILED,
@@ -34,7 +42,6 @@ public record ApplyResult(
     }
 
     public static final String EMPTY_DIFF_MESSAGE = "empty diff: applying the change modifies no file";
-    public static final String MISSING_COMMIT_PREFIX = "the repository no longer has commit ";
 
     public ApplyResult {
         emptyChanges = Set.copyOf(emptyChanges);

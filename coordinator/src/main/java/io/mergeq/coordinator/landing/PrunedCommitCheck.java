@@ -78,7 +78,7 @@ final class PrunedCommitCheck {
             return false;
         }
         return failure != null
-                && failure.message().startsWith(ApplyResult.MISSING_COMMIT_PREFIX)
+                && failure.isCommitMissing()
                 && queue.executeCommand(
                         new MainlineCommand.RejectChange(id, tip, FailureReason.MERGE_CONFLICT, failure.message()));
     }

@@ -61,8 +61,9 @@ record LandingCommits(Mirror mirror, LandedCommits.ChangeLookup history, CommitO
                 commitCount,
                 new ApplyResult.Failure(
                         missing.getId(),
-                        ApplyResult.MISSING_COMMIT_PREFIX + missing.change().commit()
-                                + "; push the branch and submit it again"));
+                        "the repository no longer has commit "
+                                + missing.change().commit() + "; push the branch and submit it again",
+                        /* isCommitMissing= */ true));
     }
 
     /** Returns the elements of {@code changes} whose base is invalid on {@code tip}, if their {@code undecided} ancestors land. */
