@@ -13,4 +13,4 @@ Maven's effective POM was not used: it needs the plugins' repository on the coor
 ## Cost
 A relative path such as `api/schema.yaml` makes its module depend on a sibling module `api`, even if it means a directory of its own. The graph of this repository is unchanged.
 
-Test: `RecipesIT.mavenGraphHasAModuleThatASettingNamesByItsPath`.
+Test: `RecipesIT.mavenGraphHasAModuleThatASettingNames`.

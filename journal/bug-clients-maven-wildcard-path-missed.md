@@ -9,4 +9,4 @@ A model, as tester, landed a file that a root POM checks as `**/*.sql`, and one 
 A model, as reviewer, found two regressions. An aggregator that assembles all modules' jars failed every partial build, so a failure in such an aggregator now repeats the build with all modules.
 And Surefire's `**/*Test.java` beside a system property with the root made all modules conflict, so the settings of a test process name no base.
 
-**Tests.** `RecipesIT.mavenGraphHasAModuleThatASettingNamesByItsPath`, `mavenBuildsAllModulesIfAnAggregatorFailsWithoutThem`, and the selection in `mavenGraphHasInheritedAndIndirectDependencies`.
+**Tests.** `RecipesIT.mavenGraphHasAModuleThatASettingNames`, `mavenBuildsAllModulesIfAnAggregatorFailsWithoutThem`, and the selection in `mavenGraphHasInheritedAndIndirectDependencies`.

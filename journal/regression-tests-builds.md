@@ -15,7 +15,7 @@ Tests of unrelated behavior in the same classes still passed. A test that covers
 | `field-npm-dev-dependency-cycle`, `field-npm-submodule-workspace-missed` | `RecipesIT.npmBuildsACycleWithoutItsDevelopmentEdgeAndFindsAWorkspaceInASubmodule` | The same | Fails |
 | `field-maven-inherited-dependency-missed`, `field-maven-property-in-artifact-id`, `field-maven-optional-module-crash`, `field-maven-processor-not-built` | `RecipesIT.mavenGraphHasInheritedAndIndirectDependencies`, `mavenBuildOfAffectedTargetsFindsEveryBrokenFile` | The same | Both fail |
 | `builds-maven-remote-artifact-hides-module` | `RecipesIT.mavenModuleAffectsTheUsersOfARemoteArtifactThatDependsOnIt` | The same | Fails |
-| `clients-maven-wildcard-path-missed` | `RecipesIT.mavenGraphHasAModuleThatASettingNamesByItsPath` | The same | Every case fails |
+| `clients-maven-wildcard-path-missed` | `RecipesIT.mavenGraphHasAModuleThatASettingNames` | The same | Every case fails |
 | `clients-bazel-query-option-hides-dependency` | `BazelRecipeIT.buildsOnlyListedTargetsThatExist` | The same | Fails |
 | `field-bazel-toolchain-missed`, `field-bazel-package-group-missed`, `field-bazel-indirect-dependency-missed` | `BazelRecipeIT.findsEdgesThatAreNoRuleInputs` | The same, and a workspace without options for `query` | Fails |
 | `field-bazel-non-ascii-rule-skipped` | `BazelRecipeIT.buildsARuleWhoseNameIsNotAscii` | The same | Fails, on decoding the output |

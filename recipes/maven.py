@@ -9,12 +9,12 @@ import re
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from xml.etree import ElementTree
 
-from maven_paths import PROPERTY, find_named_modules
+from maven_paths import PROPERTY, expand_values, find_named_modules
 from maven_tree import Tree, read_trees
 from recipe import (
     Target,
@@ -66,6 +66,18 @@ def resolve_pom(pom_file: Path, text: str) -> Path:
     return path if path.is_file() else path / "pom.xml"
 
 
+@functools.cache
+def list_settings(project: ElementTree.Element) -> set[str]:
+    return {get_text(element) for element in project.iterfind(".//{*}configuration//*")}
+
+
+def list_coordinate_ids(settings: Iterable[str]) -> set[str]:
+    """Returns the artifact ids of the `settings` that are coordinates."""
+    ids = (coordinates[1] for coordinates in map(COORDINATES.fullmatch, settings) if coordinates)
+    # Settings such as an image's name look alike, and an id that is only properties would match every module.
+    return {artifact_id for artifact_id in ids if PROPERTY.sub("", artifact_id).strip(".-_")}
+
+
 def list_referenced_ids(project: ElementTree.Element) -> set[str]:
     """Returns the artifact ids of the parent, dependencies, imports, plugins, extensions and plugin settings."""
     managed_ids = {
@@ -74,11 +86,8 @@ def list_referenced_ids(project: ElementTree.Element) -> set[str]:
         if get_text(dependency, "{*}scope") != "import"
     }
     ignored_ids = managed_ids | set(project.iterfind(".//{*}exclusion/{*}artifactId"))
-    settings = (COORDINATES.fullmatch(get_text(element)) for element in project.iterfind(".//{*}configuration//*"))
-    return {get_text(element) for element in project.iterfind("*//{*}artifactId") if element not in ignored_ids} | {
-        # Settings such as an image's name look alike, and an id that is only properties would match every module.
-        coordinates[1] for coordinates in settings if coordinates and PROPERTY.sub("", coordinates[1]).strip(".-_")
-    }
+    ids = {get_text(element) for element in project.iterfind("*//{*}artifactId") if element not in ignored_ids}
+    return ids | list_coordinate_ids(list_settings(project))
 
 
 def get_coordinates(element: ElementTree.Element) -> tuple[str, str]:
@@ -150,7 +159,10 @@ def read_modules() -> dict[str, Module]:
         module.pom_files.append(pom_file)
         module.artifact_ids.add(get_text(read_pom(pom_file), "{*}artifactId"))
         lineage = list_lineage(pom_file)
-        module.referenced_paths |= find_named_modules({path: read_pom(path) for path in lineage}, directories)
+        projects = {path: read_pom(path) for path in lineage}
+        module.referenced_paths |= find_named_modules(projects, directories)
+        settings = {text for project in projects.values() for text in list_settings(project) if PROPERTY.search(text)}
+        module.referenced_ids |= list_coordinate_ids(expand_values(settings, projects))
         for path in lineage:
             project = read_pom(path)
             module.declared_dependencies |= list_declared_dependencies(project)

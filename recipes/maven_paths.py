@@ -84,6 +84,14 @@ def expand_properties(text: str, properties: dict[str, set[str]], expanded_names
             yield text[: match.start()] + value + suffix
 
 
+def expand_values(values: Iterable[str], lineage: dict[Path, ElementTree.Element]) -> Iterator[str]:
+    """Yields what `values` can be in the first POM of `lineage`. A value with too many expansions is also yielded unchanged."""
+    properties = index_properties(lineage)
+    for value in values:
+        expansions = list(itertools.islice(expand_properties(value, properties), MAX_EXPANSION_COUNT + 1))
+        yield from expansions if len(expansions) <= MAX_EXPANSION_COUNT else [*expansions, value]
+
+
 def list_paths(word: str, directory: Path) -> Iterable[Path]:
     """Returns what `word` can denote in the module `directory`, relative to the root."""
     if ROOT in word:
@@ -137,11 +145,8 @@ def find_named_modules(lineage: dict[Path, ElementTree.Element], module_director
     """Returns the directories of the modules that the first POM of `lineage` names, itself or through its ancestors."""
     directory = next(iter(lineage)).parent
     properties = index_properties(lineage)
-    words: set[str] = set()
-    for value in set().union(*map(list_path_values, lineage.values())):
-        expansions = list(itertools.islice(expand_properties(value, properties), MAX_EXPANSION_COUNT + 1))
-        for text in expansions if len(expansions) <= MAX_EXPANSION_COUNT else [*expansions, value]:
-            words.update(SEPARATOR.split(text))
+    values = set().union(*map(list_path_values, lineage.values()))
+    words = {word for text in expand_values(values, lineage) for word in SEPARATOR.split(text)}
     top_names = {other.parts[0] for other in module_directories if other.parts}
     paths = {Path(os.path.normpath(path)) for word in words for path in list_paths(word, directory)}
     paths.update(path for project in lineage.values() for path in list_pattern_paths(project, directory, properties))

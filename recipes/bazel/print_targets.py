@@ -19,7 +19,10 @@ from recipe import find_reachable, print_graph
 # Toolchain resolution adds dependencies on these rules, which `bazel query` does not report.
 GLOBAL_RULE_CLASSES = {"toolchain", "platform"}
 REPOSITORY_FILES = ("WORKSPACE", "WORKSPACE.bazel", "WORKSPACE.bzlmod", "MODULE.bazel")
+# Bazel requires it of a file that MODULE.bazel includes.
+INCLUDED_FILE_SUFFIX = ".MODULE.bazel"
 MAIN_LABEL = re.compile(r"(?<![\w/:])@{0,2}//([\w./+-]*)(?::([\w./+-]+))?")
+RELATIVE_LABEL = re.compile(r"""["'](:[\w./+-]+)["']""")
 BUILTIN_LABEL = re.compile(r"@@?bazel_tools//")
 RC_IMPORT = re.compile(r"^\s*(?:try-)?import\s+(?:%workspace%/)?(\S+)", re.MULTILINE)
 # An input that Bazel cannot load may depend on any rule, so this target does.
@@ -92,7 +95,7 @@ def list_configured_labels(nodes: dict[str, ElementTree.Element]) -> set[str]:
     """Returns the labels in options such as a `label_flag` or `--run_under`, and those that the aspects in options can use."""
     labels = find_labels(list_options())
     for aspect in [label for label in labels if label.endswith(".bzl")]:
-        labels |= find_labels([read_text(convert_label_to_path(aspect))])
+        labels |= find_own_labels(aspect)
         labels |= {label for label, node in nodes.items() if node.tag == "rule" and label.startswith(aspect.split(":")[0] + ":")}
     return labels
 
@@ -107,12 +110,24 @@ def is_global_file(path: str) -> bool:
     return "/" not in path or path.endswith((".bzl", ".bazelrc", ".patch"))
 
 
+def find_own_labels(label: str) -> set[str]:
+    """Returns the labels in the Starlark file `label`, including those that are relative to its package."""
+    text = read_text(convert_label_to_path(label))
+    return find_labels([text]) | {label.split(":")[0] + name for name in RELATIVE_LABEL.findall(text)}
+
+
+def list_repository_labels(*suffixes: str) -> set[str]:
+    """Returns the labels in REPOSITORY_FILES, and transitively in the files with `suffixes` that those name."""
+    roots = {f"//:{name}" for name in REPOSITORY_FILES}
+    return find_reachable(roots, lambda label: find_own_labels(label) if label in roots or label.endswith(suffixes) else ()) - roots
+
+
 def list_repository_inputs(external_nodes: dict[str, ElementTree.Element]) -> set[str]:
     """Returns the files of this tree that repository rules name, or that another repository holds as its own."""
     locations = (decode_name(node.attrib["location"]).rsplit(":", 2)[0] for node in external_nodes.values())
     paths = (Path(location).resolve() for location in locations)
     own_paths = {str(path.relative_to(Path.cwd())) for path in paths if path.is_relative_to(Path.cwd())}
-    return own_paths | set(map(convert_label_to_path, find_labels(map(read_text, REPOSITORY_FILES))))
+    return own_paths | set(map(convert_label_to_path, list_repository_labels(INCLUDED_FILE_SUFFIX, ".bzl")))
 
 
 def list_successors(label: str, nodes: dict[str, ElementTree.Element]) -> set[str]:
@@ -136,7 +151,7 @@ def read_targets() -> list[dict[str, object]]:
     dependencies = run_query(expression, "--keep_going", "--noimplicit_deps") if external_inputs else {}
     external_nodes = {label: node for label, node in dependencies.items() if label.startswith("@")}
     global_paths = list_repository_inputs(external_nodes) | list_configured_paths()
-    configured_labels = (list_configured_labels(nodes) | find_labels(map(read_text, REPOSITORY_FILES))) & nodes.keys()
+    configured_labels = (list_configured_labels(nodes) | list_repository_labels(INCLUDED_FILE_SUFFIX)) & nodes.keys()
     global_paths |= {convert_label_to_path(label) for label in configured_labels if nodes[label].tag == "source-file"}
     global_labels = configured_labels | {name for name in rules if nodes[name].get("class") in GLOBAL_RULE_CLASSES}
 

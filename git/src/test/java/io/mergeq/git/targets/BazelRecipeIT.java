@@ -131,6 +131,27 @@ class BazelRecipeIT {
                         .contains(target));
     }
 
+    @Test
+    void findsTheInputsOfIncludedAndLoadedRepositoryFiles() throws Exception {
+        createWorkspace()
+                .writeFiles(Map.of(
+                        "MODULE.bazel", "include('//tool:first.MODULE.bazel')\n",
+                        "tool/first.MODULE.bazel", "include('//tool:second.MODULE.bazel')\n",
+                        "tool/second.MODULE.bazel",
+                                "LOCK = '//lib:a.txt'\nuse_extension('//tool:first.bzl', 'tools')\n",
+                        "tool/first.bzl", "load(':second.bzl', 'LOCK')\n",
+                        "tool/second.bzl", "LOCK = '//lib:b.txt'  # It is for //app.\n",
+                        "app/a.txt", ""));
+
+        GraphUnion graph = readGraph();
+
+        // A file without an owner affects all targets.
+        assertThat(graph.findOwners(List.of("lib/a.txt"))).isEmpty();
+        assertThat(graph.findOwners(List.of("lib/b.txt"))).isEmpty();
+        assertThat(graph.findTransitiveDependents(graph.findOwners(List.of("app/a.txt"))))
+                .containsExactly("//app:app");
+    }
+
     /** Breaks each file in turn, which fails the full build. A source is deleted, so that only a dependent rule fails. */
     @Test
     void buildOfAffectedTargetsFindsEveryBrokenFile() throws Exception {

@@ -209,16 +209,19 @@ class RecipesIT {
                 "<directory>..\\..\\libs\\money</directory>",
                 "<arguments>-o out -I../../libs/money/api.yaml</arguments>",
                 "<urls>a.yaml,file:${basedir}/../../libs/money/api.yaml</urls>",
-                "<copy dir='../../libs/money/src'/>"
+                "<copy dir='../../libs/money/src'/>",
+                "<artifact>${money.coordinates}</artifact>",
+                "<artifact>example:${money.id}:1</artifact>"
             })
-    void mavenGraphHasAModuleThatASettingNamesByItsPath(String setting) throws Exception {
+    void mavenGraphHasAModuleThatASettingNames(String setting) throws Exception {
         String parent = "<parent><groupId>example</groupId><artifactId>root</artifactId><version>1</version>"
                 + "<relativePath>../..</relativePath></parent>";
         writePom(
                 ".",
                 "root",
                 "<url>https://example.com/${site}/libs/money/</url><modules><module>libs/money</module><module>apps/app</module><module>apps/other</module></modules>"
-                        + "<properties><main.basedir>${project.basedir}/../..</main.basedir><loop>a/${loop}</loop></properties>"
+                        + "<properties><main.basedir>${project.basedir}/../..</main.basedir><loop>a/${loop}</loop>"
+                        + "<money.id>money</money.id><money.coordinates>example:${money.id}:1</money.coordinates></properties>"
                         + "<build><configuration><includes>**/*.java</includes><argLine>-Droot=${main.basedir}</argLine></configuration><output>${project.build.directory}/${name}</output><report>../${project.artifactId}/a.xml</report></build>");
         writePom("libs/money", "money", parent);
         writePom("apps/other", "other", parent);
