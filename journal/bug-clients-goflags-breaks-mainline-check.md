@@ -10,3 +10,4 @@ neither configures nor names them, because `GODEBUG=x go test` is common too. Wr
 **Tests.** `CheckoutContentTest.checkLeavesTheOptionVariablesOfAProjectUnset`, and `CachedTestResultsIT.checkIgnoresTheTestResultsOfGo` where Go is installed.
 
 **Cost.** Two searches of the checkout per check. A project that both names `GOFLAGS` and replaces `GODEBUG` keeps its cached results.
+A default value of `GODEBUG` had the same fault: see [bug-builds-check-replaces-godebug.md](bug-builds-check-replaces-godebug.md).

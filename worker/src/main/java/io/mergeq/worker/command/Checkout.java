@@ -178,9 +178,9 @@ final class Checkout {
         }
     }
 
-    /** Searches the text files, including those of submodules. */
-    boolean mayContainText(String text) throws GitException {
-        return git.runUnchecked("", List.of("grep", "--no-index", "-qIF", "-e", text))
+    /** Searches the text files, including those of submodules, for the POSIX extended {@code regex}. */
+    boolean mayContainMatch(String regex) throws GitException {
+        return git.runUnchecked("", List.of("grep", "--no-index", "-qIE", "-e", regex))
                         .exitStatus()
                 != 1;
     }

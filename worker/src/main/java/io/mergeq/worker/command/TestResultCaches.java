@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /**
  * Makes build tools run tests again in a check of the mainline, where a cached pass would hide a broken environment.
@@ -41,22 +42,40 @@ final class TestResultCaches {
     private static final Map<String, String> OPTIONS_BY_VARIABLE =
             Map.of("MAVEN_OPTS", MAVEN_OPTION, "GOFLAGS", "-count=1");
 
+    /** A regular expression for Java and git that matches where Make or a shell gives the variable {@code %1$s} a default value. */
+    private static final String DEFAULT_VALUE = "%1$s[ \t]*[?]=|ifndef +%1$s|[$][{]%1$s:?[-=][^}]";
+
     private TestResultCaches() {}
 
     /**
      * Returns the variables to add to {@code environment}. It omits a variable of options that the project uses, because
      * {@code go build $(GOFLAGS)} or {@code GOFLAGS ?= -tags=a} would make a check run other commands than a build.
+     * Many libraries name {@link #GO_VARIABLE}, so only a default value of it counts.
      */
-    static Map<String, String> createVariables(Map<String, String> environment, Checkout checkout) throws GitException {
+    static Map<String, String> createVariables(Map<String, String> environment, String command, Checkout checkout)
+            throws GitException {
         Map<String, String> variables = new HashMap<>();
-        String prefix = environment.containsKey(GO_VARIABLE) ? environment.get(GO_VARIABLE) + "," : "";
-        variables.put(GO_VARIABLE, prefix + "mergeqcheck=" + UUID.randomUUID());
+        String setting = "mergeqcheck=" + UUID.randomUUID();
+        if (environment.containsKey(GO_VARIABLE)) {
+            variables.put(GO_VARIABLE, environment.get(GO_VARIABLE) + "," + setting);
+        } else if (!hasDefaultValue(command, GO_VARIABLE)
+                && !checkout.mayContainMatch(DEFAULT_VALUE.formatted(GO_VARIABLE))) {
+            variables.put(GO_VARIABLE, setting);
+        }
         for (Map.Entry<String, String> entry : OPTIONS_BY_VARIABLE.entrySet()) {
-            if (!environment.containsKey(entry.getKey()) && !checkout.mayContainText(entry.getKey())) {
+            if (!environment.containsKey(entry.getKey())
+                    && !hasDefaultValue(command, entry.getKey())
+                    && !checkout.mayContainMatch(entry.getKey())) {
                 variables.put(entry.getKey(), entry.getValue());
             }
         }
         return variables;
+    }
+
+    private static boolean hasDefaultValue(String command, String variable) {
+        return Pattern.compile(DEFAULT_VALUE.formatted(variable))
+                .matcher(command)
+                .find();
     }
 
     private static void appendSetting(CacheLayer layer, String fileName, String setting) throws IOException {

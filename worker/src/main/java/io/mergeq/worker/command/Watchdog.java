@@ -32,6 +32,16 @@ final class Watchdog {
 
     private static final long POLL_INTERVAL_MS = 20;
 
+    /**
+     * In a session of its own, the command can signal its process group without reaching the watchdog. It would inherit the
+     * JVM's blocked SIGQUIT and the worker's ignored signals, which env(1) resets from coreutils 8.31 on.
+     */
+    private static final String START_SCRIPT = """
+            exec </dev/null >&2
+            ! env --default-signal true 2>/dev/null || exec env --default-signal setsid "$@"
+            exec setsid "$@"
+            """;
+
     private final BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     private final ProcessMarker marker;
     private final boolean sandboxed;
@@ -50,8 +60,7 @@ final class Watchdog {
     public static void main(String[] arguments) throws IOException, InterruptedException {
         List<String> sandboxPrefix = List.of(arguments).subList(5, arguments.length);
         Watchdog watchdog = new Watchdog(ProcessMarker.of(Long.parseLong(arguments[0])), !sandboxPrefix.isEmpty());
-        // In a session of its own, the command can signal its process group without reaching the watchdog.
-        List<String> words = new ArrayList<>(List.of("/bin/sh", "-c", "exec setsid \"$@\" </dev/null >&2", "sh"));
+        List<String> words = new ArrayList<>(List.of("/bin/sh", "-c", START_SCRIPT, "sh"));
         words.addAll(sandboxPrefix);
         words.addAll(List.of("/bin/sh", "-c", ": >\"$1\" && exec bash --posix \"$0\"", arguments[3], arguments[4]));
         ProcessBuilder command = new ProcessBuilder(words)

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 
 /** Runs the command of one build under a {@link Watchdog}. */
@@ -67,7 +68,7 @@ final class WatchdogClient {
                 CompletableFuture.runAsync(() -> copyOutput(process, workspace.getSecretMask(), log), threads);
         boolean treeEnded = false;
         try {
-            CommandOutcome outcome = superviseWatchdog(process, control);
+            CommandOutcome outcome = superviseWatchdog(process, control, System::nanoTime);
             treeEnded = !control.isAborted();
             if (outcome.cause() == CommandOutcome.Cause.EXITED
                     && outcome.exitStatus() != 0
@@ -88,7 +89,8 @@ final class WatchdogClient {
         }
     }
 
-    private CommandOutcome superviseWatchdog(Process process, BuildControl control)
+    /** {@code nanoClock} measures how long the watchdog takes to respond. */
+    CommandOutcome superviseWatchdog(Process process, BuildControl control, LongSupplier nanoClock)
             throws IOException, InterruptedException {
         BufferedReader responses = process.inputReader(UTF_8);
         // A PrintStream ignores write errors, which only mean that the watchdog has exited.
@@ -116,11 +118,11 @@ final class WatchdogClient {
             if (ready.isDone()) {
                 instructions.println(control.getKillAtNs());
             }
-            long pollStartNs = System.nanoTime();
+            long pollStartNs = nanoClock.getAsLong();
             control.awaitSignal(POLL_INTERVAL);
             // A pause of this process must not count against the watchdog.
             remainingTime =
-                    remainingTime.minusNanos(Math.min(System.nanoTime() - pollStartNs, POLL_INTERVAL.toNanos()));
+                    remainingTime.minusNanos(Math.min(nanoClock.getAsLong() - pollStartNs, POLL_INTERVAL.toNanos()));
         }
         try {
             return outcome.get();

@@ -40,6 +40,7 @@ final class Workspace {
     private final int index;
     private @Nullable CacheLayer layer;
     private CompilerCacheExchange.@Nullable Storage compilerStorage;
+    private List<String> targets = List.of();
     private boolean rerunsTests;
     private Map<String, String> homeVariables = Map.of();
     private Map<String, String> checkVariables = Map.of();
@@ -191,9 +192,10 @@ final class Workspace {
     /** Removes what the previous build left, checks out the tip of {@code commits} and writes the input files. */
     void prepareBuild(BuildCommits commits, String command, List<String> targets)
             throws IOException, InterruptedException {
+        this.targets = targets;
         checkout.resetToCommit(commits, rerunsTests);
         if (rerunsTests) {
-            checkVariables = TestResultCaches.createVariables(sandbox.getEnvironment(), checkout);
+            checkVariables = TestResultCaches.createVariables(sandbox.getEnvironment(), command, checkout);
         }
         FileTrees.deletePaths(getBuildDirectory());
         Files.createDirectories(getBuildDirectory());
@@ -203,8 +205,16 @@ final class Workspace {
         Files.createFile(getErrorLocationsFile());
     }
 
+    /**
+     * Returns no target if a name contains the value of a configured variable and is not one of the build's own targets. That
+     * name may be a secret, and a masked or omitted name would attribute the failure to other targets.
+     */
     List<String> readFailedTargets() throws IOException {
-        return readLines(getFailedTargetsFile());
+        List<String> names = readLines(getFailedTargetsFile());
+        SecretMask mask = getSecretMask();
+        return names.stream().allMatch(name -> mask.maskText(name).equals(name) || targets.contains(name))
+                ? names
+                : List.of();
     }
 
     /** An unreadable file counts as empty, because hints must not change a build's result. */
@@ -220,7 +230,7 @@ final class Workspace {
     }
 
     /** Returns the distinct lines that lie completely within the first 64 KiB of {@code file}. */
-    private List<String> readLines(Path file) throws IOException {
+    private static List<String> readLines(Path file) throws IOException {
         if (!Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
             return List.of();
         }
@@ -230,7 +240,6 @@ final class Workspace {
             return completeLines
                     .lines()
                     .map(String::strip)
-                    .map(getSecretMask()::maskText)
                     .filter(line -> !line.isEmpty())
                     .distinct()
                     .toList();

@@ -220,7 +220,17 @@ class BuildIsolationTest {
                         .branch());
 
         assertThat(fixture.getLog(build)).contains("TOKEN=$TOKEN\n").doesNotContain("registry-password");
-        assertThat(build.awaitReport().failedTargets()).containsExactly("a $TOKEN");
+        assertThat(build.awaitReport().failedTargets()).isEmpty();
+    }
+
+    @Test
+    void failedTargetKeepsANameThatContainsAConfiguredValue() throws IOException {
+        ExecutorFixture.StartedBuild build = fixture.startBuild(
+                mainline,
+                createChange("cp \"$MERGEQ_TARGETS_FILE\" \"$MERGEQ_FAILED_TARGETS_FILE\"; false")
+                        .branch());
+
+        assertThat(build.awaitReport().failedTargets()).containsExactly("//a:b", "//目标 c");
     }
 
     private static String formatCompilation(String name) {
@@ -258,7 +268,7 @@ class BuildIsolationTest {
                 SandboxConfig.Type.BUBBLEWRAP,
                 List.of(),
                 List.of(),
-                List.of("TOKEN=registry-password"),
+                List.of("TOKEN=registry-password", "COMPONENT=目标"),
                 Optional.empty());
         return new ExecutorFixture(
                 dataDirectory,

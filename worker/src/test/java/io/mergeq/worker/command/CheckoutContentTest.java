@@ -412,6 +412,20 @@ class CheckoutContentTest {
 
             assertThat(fixture.getLog(fixture.startBuild(BuildKind.MAINLINE_CHECK, mainline)))
                     .contains("\ngo: maven:\n" + option + " mergeqcheck\n");
+
+            mainline = remote.pushToMainline(Map.of("a/Makefile", "export GODEBUG ?= panicnil=1\n"));
+
+            assertThat(fixture.getLog(fixture.startBuild(BuildKind.MAINLINE_CHECK, mainline)))
+                    .contains("\ngo:-count=1 ")
+                    .doesNotContain("mergeqcheck");
+        }
+    }
+
+    @Test
+    void checkKeepsTheDefaultValuesOfTheCommand() throws IOException {
+        try (ExecutorFixture fixture = createFixture("echo ${GODEBUG:-panicnil=1} ${GOFLAGS=-tags=a}")) {
+            assertThat(fixture.getLog(fixture.startBuild(BuildKind.MAINLINE_CHECK, remote.resolveRevision("main"))))
+                    .contains("\npanicnil=1 -tags=a\n");
         }
     }
 

@@ -111,6 +111,13 @@ class WatchdogTest {
     }
 
     @Test
+    void commandStartsWithoutABlockedSignal() throws IOException {
+        try (ExecutorFixture fixture = createFixture("grep SigBlk /proc/self/status", ExecutorFixture.LONG_DURATION)) {
+            assertThat(fixture.getLog(fixture.startBuild(mainline))).containsPattern("SigBlk:\\s+0+\n");
+        }
+    }
+
+    @Test
     void buildThatKillsItsProcessGroupFails() throws IOException {
         try (ExecutorFixture fixture = createFixture(spawnCommand + "kill -KILL 0", ExecutorFixture.LONG_DURATION)) {
             assertThat(fixture.startBuild(mainline).awaitReport().message())
