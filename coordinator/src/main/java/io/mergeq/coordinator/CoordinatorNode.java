@@ -9,6 +9,7 @@ import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.RepositoryConfig;
+import io.mergeq.config.RevocationsMarker;
 import io.mergeq.coordinator.auth.LoggedRevocations;
 import io.mergeq.coordinator.control.Controller;
 import io.mergeq.coordinator.control.Proposal;
@@ -115,6 +116,9 @@ public final class CoordinatorNode implements AutoCloseable {
     private void openResources(CoordinatorConfig config, Optional<LauncherConfig> launcher, StartMarkers markers)
             throws IOException {
         ControlSettings settings = NodeOptions.createControlSettings(config);
+        RevocationsMarker revocationsMarker = new RevocationsMarker(config);
+        revocationsMarker.requireRevocations();
+        revocationsMarker.recordRevocations();
         QueueStore store = QueueStore.openOnDisk(config.dataDirectory().resolve("history"), loop::stopWithError);
         addCloseAction(store::close);
         addCloseAction(plannerLoop::close);
@@ -149,8 +153,10 @@ public final class CoordinatorNode implements AutoCloseable {
         LoggedRevocations revocations =
                 LoggedRevocations.start(controller.getQueueService(), config.dataDirectory(), transport);
         addCloseAction(revocations::close);
-        health.addCheck(
-                HealthProblem.Kind.WORKER_TOKEN_REVOKED, () -> tokens.findProblem(controller.getQueueService()));
+        health.addCheck(HealthProblem.Kind.WORKER_TOKEN_REVOKED, () -> {
+            revocationsMarker.recordRevocations();
+            return tokens.findProblem(controller.getQueueService());
+        });
         health.addCheck(
                 HealthProblem.Kind.JOB_WITHOUT_WORKER, () -> JobWorkerCheck.findProblem(controller.getQueueService()));
         health.addCheck(

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.RevocationsFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorNodeTest {
     @Test
@@ -39,6 +42,32 @@ class CoordinatorNodeTest {
         assertThatThrownBy(
                         () -> CoordinatorNode.start(config.withDataDirectory(directory.resolve("empty")), configFile))
                 .hasMessageContaining("no coordinator has its state");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesToStartWithoutTheRevocationsThatItHasRead(boolean revokesBeforeStart, @TempDir Path directory)
+            throws IOException {
+        Path configFile = directory.resolve("coordinator.yaml");
+        Path revocationsFile = directory.resolve("revoked-workers.yaml");
+        Path marker = directory.resolve("data/has-revoked-workers");
+        ClusterDefinition.createOnFreePorts(1, 1)
+                .createCoordinatorConfig(0, directory.resolve("data"))
+                .save(configFile);
+        if (revokesBeforeStart) {
+            RevocationsFile.addRevocation(revocationsFile, "builder", 1);
+        }
+        try (CoordinatorNode unused = CoordinatorNode.start(CoordinatorConfig.load(configFile))) {
+            assertThat(Files.exists(marker)).isEqualTo(revokesBeforeStart);
+            RevocationsFile.addRevocation(revocationsFile, "builder", 2);
+            await().atMost(Duration.ofSeconds(50)).until(() -> Files.exists(marker));
+        }
+
+        Files.delete(revocationsFile);
+
+        assertThatThrownBy(() -> CoordinatorNode.start(CoordinatorConfig.load(configFile))
+                        .close())
+                .hasMessageContainingAll(revocationsFile + " is missing", "delete " + marker);
     }
 
     /** An open bug: see journal/bug-ops-K20-empty-majority.md. Not even root can write beside this configuration file. */

@@ -12,6 +12,7 @@ import io.mergeq.config.Credentials;
 import io.mergeq.config.DirectoryMarker;
 import io.mergeq.config.FileSync;
 import io.mergeq.config.PrivateFiles;
+import io.mergeq.config.RevocationsMarker;
 import io.mergeq.config.Timings;
 import io.mergeq.config.WorkerConfig;
 import io.mergeq.config.WorkerCredential;
@@ -177,10 +178,13 @@ public record ClusterDirectory(Path root) {
     }
 
     List<Credentials> loadCoordinatorCredentials() throws IOException {
-        return listNodeDirectories(NodeRole.COORDINATOR).stream()
-                .map(directory -> CoordinatorConfig.load(NodeRole.COORDINATOR.getConfigFile(directory))
-                        .credentials())
-                .toList();
+        List<Credentials> credentials = new ArrayList<>();
+        for (Path directory : listNodeDirectories(NodeRole.COORDINATOR)) {
+            CoordinatorConfig config = CoordinatorConfig.load(NodeRole.COORDINATOR.getConfigFile(directory));
+            new RevocationsMarker(config).requireRevocations();
+            credentials.add(config.credentials());
+        }
+        return credentials;
     }
 
     /** Writes the self-contained directory of a worker that {@code config} derives from the template. */

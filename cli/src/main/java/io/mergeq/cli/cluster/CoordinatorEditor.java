@@ -17,6 +17,7 @@ import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.LoopbackPorts;
 import io.mergeq.config.Peer;
 import io.mergeq.config.PrivateFiles;
+import io.mergeq.config.RevocationsMarker;
 import io.mergeq.config.ServerTls;
 import io.mergeq.config.WorkerConfig;
 import java.io.IOException;
@@ -103,6 +104,8 @@ final class CoordinatorEditor {
 
     /** Chooses the name and the ports of a new coordinator. The name stays the same until its directory exists. */
     Peer defineCoordinator(String host, Optional<Integer> basePort, List<String> removedNames) throws IOException {
+        // The new coordinator gets the files of the first, but not its data directory.
+        new RevocationsMarker(firstCoordinator).requireRevocations();
         if (isLocalCluster() && !host.equals(HostPort.LOOPBACK_HOST)) {
             throw new CommandException(
                     ExitStatus.USAGE_ERROR,

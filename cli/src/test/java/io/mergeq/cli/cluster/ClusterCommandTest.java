@@ -14,6 +14,7 @@ import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Credentials;
 import io.mergeq.config.Peer;
 import io.mergeq.config.PrivateFiles;
+import io.mergeq.config.RevocationsMarker;
 import io.mergeq.config.Role;
 import io.mergeq.config.Token;
 import io.mergeq.config.User;
@@ -280,6 +281,24 @@ class ClusterCommandTest {
         runClusterCommand("remove-worker", "builder").assertSuccess();
 
         assertThat(credentials.isWorkerToken(token.value())).isFalse();
+    }
+
+    @Test
+    void deletedRevocationsAreNeitherReplacedNorOmittedFromANewCoordinator() throws IOException {
+        runClusterCommand("init", "a.invalid").assertSuccess();
+        runClusterCommand("remove-worker", "--force", "first").assertSuccess();
+        Path first = root.resolve("coordinator-1");
+        new RevocationsMarker(CoordinatorConfig.load(first.resolve("coordinator.yaml"))).recordRevocations();
+        runClusterCommand("remove-worker", "--force", "second").assertSuccess();
+
+        Files.delete(first.resolve("revoked-workers.yaml"));
+
+        runClusterCommand("remove-worker", "--force", "third").assertExitStatus(ExitStatus.USAGE_ERROR);
+        assertThatThrownBy(() -> new CoordinatorEditor(new ClusterDirectory(root))
+                        .defineCoordinator("b.invalid", Optional.empty(), List.of()))
+                .hasMessageContaining("revoked-workers.yaml is missing");
+        Files.delete(first.resolve("data/has-revoked-workers"));
+        runClusterCommand("remove-worker", "--force", "third").assertSuccess();
     }
 
     @Test
