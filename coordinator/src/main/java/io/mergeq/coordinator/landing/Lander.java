@@ -133,7 +133,7 @@ public final class Lander {
         requestDueRecheck(state.breakage());
         isolation.retainChanges(id -> queue.readState((view, submissions) -> view.findUndecidedChange(id) != null));
         Instant now = clock.instant();
-        if (landingDelay.contains(now)) {
+        if (landingDelay.contains(now) || isWithinPushInterval(now)) {
             return Objects.equals(state.remoteError(), isolation.describeProblem())
                     ? StepResult.WAIT_FOR_EVENT
                     : StepResult.BACK_OFF;
@@ -187,6 +187,15 @@ public final class Lander {
                 "only a repair of this file can land; make it urgent if other changes precede it: "
                         + error.getMessage());
         return StepResult.BACK_OFF;
+    }
+
+    /** Unlike {@link #landingDelay}, this covers the last landing of the previous leader. */
+    private boolean isWithinPushInterval(Instant now) {
+        return !minPushInterval.isZero()
+                && queue.findLatestLandingTime()
+                        .filter(time -> Range.closedOpen(time, time.plus(minPushInterval))
+                                .contains(now))
+                        .isPresent();
     }
 
     private void delayLanding(Duration delay) {

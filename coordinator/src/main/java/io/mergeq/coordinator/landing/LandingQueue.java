@@ -1,13 +1,17 @@
 package io.mergeq.coordinator.landing;
 
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.storage.ChangeFilter;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.Submission;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -29,6 +33,11 @@ public interface LandingQueue {
     /** Commits {@code commands} so that no other command comes between them. */
     void executeCommands(List<MainlineCommand> commands);
 
+    /** Returns when the latest change landed, under any leader. */
+    default Optional<Instant> findLatestLandingTime() {
+        return Optional.empty();
+    }
+
     /** Adapts {@code service}. {@code submissionsById} is called only on the state thread. */
     static LandingQueue of(QueueService service, Function<ChangeId, @Nullable Submission> submissionsById) {
         return new LandingQueue() {
@@ -46,6 +55,17 @@ public interface LandingQueue {
             @Override
             public void executeCommands(List<MainlineCommand> commands) {
                 awaitResult(service.executeCommands(List.<Command>copyOf(commands)));
+            }
+
+            @Override
+            public Optional<Instant> findLatestLandingTime() {
+                return service
+                        .getHistory()
+                        .listChanges(new ChangeFilter(FinalState.LANDED, null), null, 1)
+                        .items()
+                        .stream()
+                        .findFirst()
+                        .map(change -> Instant.ofEpochMilli(change.resolvedAtMs()));
             }
         };
     }

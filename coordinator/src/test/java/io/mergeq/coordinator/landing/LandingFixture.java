@@ -70,6 +70,8 @@ final class LandingFixture implements LandingQueue {
               - {name: z, paths: [z/]}
             """;
 
+    static final Instant LANDER_START_TIME = Instant.ofEpochSecond(1_800_000_000);
+
     private static final SessionId SESSION = new SessionId("session");
 
     final TestRemote remote;
@@ -86,6 +88,8 @@ final class LandingFixture implements LandingQueue {
 
     /** Whether builds report that they restored reverted commits, as those of release 0.4 could. */
     boolean hasOldWorker;
+
+    Optional<Instant> latestLandingTime = Optional.empty();
 
     private final Path directory;
     private FailureAttribution attribution;
@@ -167,7 +171,7 @@ final class LandingFixture implements LandingQueue {
         leaderMirrorDirectory = mirror.getDirectory();
         TargetAnalyzer analyzer = createAnalyzer(mirror);
         // Every step finds the poll interval elapsed.
-        AtomicLong timeS = new AtomicLong(1_800_000_000);
+        AtomicLong timeS = new AtomicLong(LANDER_START_TIME.getEpochSecond());
         lander = new Lander(
                 this,
                 repositoryDecorator.apply(new GitLandingRepository(
@@ -241,6 +245,11 @@ final class LandingFixture implements LandingQueue {
 
     void advanceLanderClock(Duration duration) {
         landerClockOffset = landerClockOffset.plus(duration);
+    }
+
+    @Override
+    public Optional<Instant> findLatestLandingTime() {
+        return latestLandingTime;
     }
 
     Lander.StepResult runStep() {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,6 +100,21 @@ class LandingOptionsTest {
         queue.assertLanded("a", "b", "c");
         assertThat(remoteGit.runCommand("rev-list", "--count", FENCE_BRANCH).getFirstLine())
                 .isEqualTo("2");
+    }
+
+    @Test
+    void waitsForMinimumIntervalAfterTheLandingOfAnotherLeader() throws IOException {
+        queue.latestLandingTime = Optional.of(LandingFixture.LANDER_START_TIME);
+        setOptions(new LandingOptions(CommitOptions.DEFAULT, Duration.ofHours(1), FENCE_BRANCH));
+        queue.submitChange("a", "x/a", "a");
+        queue.runBuilds("a");
+
+        queue.runLander();
+        queue.assertLanded();
+
+        queue.advanceLanderClock(Duration.ofHours(1));
+        queue.runLander();
+        queue.assertLanded("a");
     }
 
     @Test
