@@ -175,7 +175,8 @@ class CiJobsIT {
                 "job",
                 "--config",
                 jobConfigFile,
-                "--idle-timeout=3s",
+                // A shorter timeout would end a job in a stall that the cluster's own timeouts tolerate.
+                "--idle-timeout=15s",
                 "--url=https://ci.example.com/" + name);
     }
 
