@@ -1,5 +1,8 @@
 package io.mergeq.coordinator.landing;
 
+import io.mergeq.git.landing.OutdatedBuilds.BuildBase;
+import java.util.Set;
+import java.util.Optional;
 import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
@@ -67,6 +70,12 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
     @Override
     public int countCoveredCommits(String tip, List<String> commits, List<Submission> changes) throws GitException {
         return inspector.countCoveredCommits(tip, commits, changes);
+    }
+
+    @Override
+    public Optional<Set<ChangeId>> findOutdatedChanges(String commit, Submission change, List<BuildBase> builds)
+            throws GitException {
+        return inspector.findOutdatedChanges(commit, change, builds);
     }
 
     @Override

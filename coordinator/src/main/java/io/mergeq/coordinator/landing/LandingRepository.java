@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.landing;
 
+import io.mergeq.git.landing.OutdatedBuilds.BuildBase;
+import java.util.Optional;
 import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineUpdate;
@@ -32,6 +34,12 @@ public interface LandingRepository {
 
     /** Returns how many leading {@code commits} on {@code tip} affect only the targets of their element of {@code changes}. */
     int countCoveredCommits(String tip, List<String> commits, List<Submission> changes) throws GitException;
+
+    /** See {@link MainlineInspector#findOutdatedChanges}. */
+    default Optional<Set<ChangeId>> findOutdatedChanges(String commit, Submission change, List<BuildBase> builds)
+            throws GitException {
+        return Optional.empty();
+    }
 
     /** Returns the errors of the {@code changes} whose element of {@code commits} makes the target graph invalid. */
     Map<ChangeId, String> findGraphErrors(String tip, List<String> commits, List<Submission> changes)

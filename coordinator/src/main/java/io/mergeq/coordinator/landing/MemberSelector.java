@@ -1,5 +1,10 @@
 package io.mergeq.coordinator.landing;
 
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.ledger.BuildResult;
+import com.google.common.base.Strings;
+import io.mergeq.git.landing.OutdatedBuilds.BuildBase;
+import java.util.Optional;
 import io.mergeq.config.ConfigException;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.MainlineCommand;
@@ -21,6 +26,8 @@ import java.util.stream.Stream;
 
 /** Creates the commits of an intent, and keeps out of it each change whose commit is not what its builds tested. */
 record MemberSelector(LandingQueue queue, LandingRepository repository) {
+    private static final int MAX_REBUILD_COUNT = 2;
+
     /** Returns a prefix of {@code changes}. If that is empty, it has failed a change or requested new builds of one. */
     List<LandingIntent.Member> selectMembers(String tip, List<Submission> changes, long commitTimeS)
             throws GitException {
@@ -53,6 +60,15 @@ record MemberSelector(LandingQueue queue, LandingRepository repository) {
                 return List.of();
             }
         }
+        if (coveredCount == 0 && !result.commits().isEmpty()) {
+            Optional<Set<ChangeId>> outdatedIds =
+                    repository.findOutdatedChanges(result.commits().get(0), changes.get(0), listBuilds(firstId));
+            if (outdatedIds.filter(Set::isEmpty).isPresent()) {
+                coveredCount = 1;
+            } else if (outdatedIds.isPresent() && tryInvalidateBuilds(outdatedIds.get(), firstId, tip)) {
+                return List.of();
+            }
+        }
         // An edit of the jobs lands alone, because the changes after it need the new jobs.
         int maxCount = Math.min(coveredCount, Math.max(1, unchangedJobsCount));
         List<LandingIntent.Member> members = IntStream.range(0, maxCount)
@@ -67,6 +83,50 @@ record MemberSelector(LandingQueue queue, LandingRepository repository) {
             handleUnlandableChange(firstId, tip, result);
         }
         return members;
+    }
+
+    /** Returns the builds that have change {@code id} in their tree, and can land their head. */
+    private List<BuildBase> listBuilds(ChangeId id) {
+        return queue.readState((view, submissions) -> Stream.ofNullable(view.findPendingChange(id))
+                .flatMap(change -> Stream.concat(Stream.of(change), change.getDependents().stream())
+                        .flatMap(head -> head.getBuilds().stream())
+                        .filter(build -> build.getHead() == change || build.includesDependency(change)))
+                .filter(build -> build.isEligibleForLanding() && isRunningOrConclusive(build))
+                .map(build -> new BuildBase(
+                        build.getHead().getSpec(),
+                        Strings.nullToEmpty(build.getSpec().mainlineCommit())))
+                .toList());
+    }
+
+    private static boolean isRunningOrConclusive(Build build) {
+        BuildResult result = build.getRecord().result();
+        return result == null || result.isConclusive();
+    }
+
+    /**
+     * Discards the builds of {@code outdatedIds}, which keep their order. It refuses after {@link #MAX_REBUILD_COUNT} rebuilds of
+     * {@code firstId}, because its new input may be edited during each of its builds.
+     */
+    private boolean tryInvalidateBuilds(Set<ChangeId> outdatedIds, ChangeId firstId, String tip) {
+        if (readRulesVersion() < RulesVersion.V4
+                || (outdatedIds.contains(firstId) && countInvalidatedPasses(firstId) >= MAX_REBUILD_COUNT)) {
+            return false;
+        }
+        queue.executeCommands(outdatedIds.stream()
+                .<MainlineCommand>map(id -> new MainlineCommand.InvalidateBuilds(id, tip))
+                .toList());
+        return true;
+    }
+
+    /** Counts the passes that started from one mainline commit as one. */
+    private long countInvalidatedPasses(ChangeId id) {
+        return queue.readState((view, submissions) -> Stream.ofNullable(view.findPendingChange(id))
+                .flatMap(change -> change.getBuildRecords().stream())
+                .filter(build ->
+                        build.result() == BuildResult.PASSED && build.cancelReason() == CancelReason.INVALIDATED)
+                .map(build -> build.spec().mainlineCommit())
+                .distinct()
+                .count());
     }
 
     /** Handles only the first change of {@code result}, because the problem of a later one may end with an earlier one. */

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.landing;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.queue.ChangeId;
@@ -53,7 +54,7 @@ class CurrentGraphTest {
     }
 
     @Test
-    void buildsAChainOfConcurrentLinksWithAnEditThatItReaches() throws IOException {
+    void rebuildsAnEditThatAChainOfConcurrentLinksReaches() throws IOException {
         BranchFixture branches = new BranchFixture(queue);
         submitLink(branches, "first", "x/config", "../y/config");
         submitLink(branches, "second", "y/config", "../z/config");
@@ -61,12 +62,24 @@ class CurrentGraphTest {
         branches.submitNewBranch("edit", "main", Map.of("z/config", "edited"));
         branches.buildAndLand("second", "edit");
 
-        // Only the commit of the second link shows that x reads the edited file.
-        queue.assertLanded("first");
-        assertThat(queue.getChange("second").getSpec().affectsTarget("x")).isTrue();
-        branches.buildAndLand("edit", "second");
-        queue.assertLanded("first", "edit", "second");
-        queue.assertLandedAsBuilt("second");
+        queue.assertLanded("first", "second");
+        assertThat(queue.getChange("edit").getSpec().affectsTarget("x")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void landsAChainOfLinksOnBuildsThatHadEveryEditOfItsDestination(boolean isReversed) throws IOException {
+        BranchFixture branches = new BranchFixture(queue);
+        branches.submitNewBranch("earlier", "main", Map.of("z/config", "edited"));
+        List<String> links = isReversed ? List.of("y", "x") : List.of("x", "y");
+        for (String link : links) {
+            submitLink(branches, link, link + "/config", link.equals("x") ? "../y/config" : "../z/config");
+        }
+        branches.submitNewBranch("later", "main", Map.of("y/later", "1"));
+
+        branches.buildAndLand("earlier", links.get(0), links.get(1), "later");
+
+        queue.assertLanded("earlier", links.get(0), links.get(1), "later");
     }
 
     @ParameterizedTest
@@ -111,16 +124,13 @@ class CurrentGraphTest {
     @ParameterizedTest
     @ValueSource(strings = {"landing", "direct push", "absent"})
     void rebuildsAChangeThatGainsADependencyOnlyAfterAnother(String dependency) throws IOException {
-        queue.targetCommand =
-                Optional.of("if [ -e x/uses ] && [ -e y/package ]; then edge=', dependencies: [y]'; else edge=; fi;"
-                        + " sed \"s|\\[x/]|&$edge|\" .mergeq/targets.yaml");
-        queue.replaceLeader();
-        BranchFixture branches = new BranchFixture(queue);
+        BranchFixture branches = enableJointDependency();
         if (dependency.equals("landing")) {
             branches.submitNewBranch("import", "main", Map.of("y/package", "1"));
         }
         branches.submitNewBranch("caller", "main", Map.of("x/uses", "y"));
-        queue.runBuilds("caller");
+        branches.submitNewBranch("later", "main", Map.of("x/later", "1"));
+        queue.runBuilds("caller", "later");
         switch (dependency) {
             case "landing" -> queue.runBuilds("import");
             case "direct push" -> queue.remote.pushToMainline(Map.of("y/package", "1"));
@@ -129,12 +139,56 @@ class CurrentGraphTest {
 
         queue.runLander();
 
-        if (dependency.equals("absent")) {
-            queue.assertLanded("caller");
-        } else {
-            assertThat(queue.remote.listLandedChangeIds()).doesNotContain("caller");
-            assertThat(queue.getChange("caller").getSpec().affectsAllTargets()).isTrue();
+        if (!dependency.equals("absent")) {
+            assertThat(queue.remote.listLandedChangeIds()).doesNotContain("caller", "later");
+            assertThat(queue.getChange("caller").getConclusiveBuilds()).isEmpty();
+            assertThat(queue.getChange("later").getConclusiveBuilds()).isEmpty();
+            branches.buildAndLand("caller", "later");
         }
+        assertThat(queue.remote.listLandedChangeIds()).endsWith("caller", "later");
+    }
+
+    @Test
+    void rebuildsOnlyTheDependentWhoseBuildLacksTheNewDependency() throws IOException {
+        BranchFixture branches = submitImportAndCaller();
+        branches.submitNewBranch("later", "main", Map.of("x/later", "1"));
+        branches.buildAndLand("later", "import");
+        queue.runBuilds("caller");
+        queue.remote.pushToMainline(Map.of("z/file", "unrelated"));
+        queue.runLander();
+
+        queue.assertLanded("import", "caller");
+        assertThat(queue.getChange("later").getConclusiveBuilds()).isEmpty();
+    }
+
+    @Test
+    void widensAChangeWhoseNewDependencyIsEditedDuringEachOfItsBuilds() throws IOException {
+        BranchFixture branches = submitImportAndCaller();
+        branches.buildAndLand("import");
+        for (int count = 0; count < 3; count++) {
+            assertThat(queue.getChange("caller").getSpec().affectsAllTargets()).isFalse();
+            queue.runBuilds("caller");
+            queue.remote.pushToMainline(Map.of("y/package", "edit " + count));
+            queue.runLander();
+        }
+
+        assertThat(queue.getChange("caller").getSpec().affectsAllTargets()).isTrue();
+    }
+
+    /** Makes {@code x} depend on {@code y} once the files {@code x/uses} and {@code y/package} both exist. */
+    private BranchFixture enableJointDependency() throws IOException {
+        queue.targetCommand =
+                Optional.of("if [ -e x/uses ] && [ -e y/package ]; then edge=', dependencies: [y]'; else edge=; fi;"
+                        + " sed \"s|\\[x/]|&$edge|\" .mergeq/targets.yaml");
+        queue.replaceLeader();
+        return new BranchFixture(queue);
+    }
+
+    private BranchFixture submitImportAndCaller() throws IOException {
+        BranchFixture branches = enableJointDependency();
+        branches.submitNewBranch("import", "main", Map.of("y/package", "1"));
+        branches.submitNewBranch("caller", "main", Map.of("x/uses", "y"));
+        return branches;
     }
 
     private void submitLink(BranchFixture branches, String id, String path, String destination) throws IOException {

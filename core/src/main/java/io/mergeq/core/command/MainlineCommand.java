@@ -85,6 +85,19 @@ public sealed interface MainlineCommand extends Command.RepositoryCommand {
         }
     }
 
+    /** Builds a change again in its position, because its builds lack an edit of an input that it gains on {@code mainlineCommit}. */
+    record InvalidateBuilds(ChangeId change, String mainlineCommit) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+
+        @Override
+        public int getMinRulesVersion() {
+            return RulesVersion.V4;
+        }
+    }
+
     /** Moves a change that the remote refuses to the end of the queue, so that its dependents can land without it. */
     record RequeueChange(ChangeId change, String mainlineCommit) implements MainlineCommand {
         @Override

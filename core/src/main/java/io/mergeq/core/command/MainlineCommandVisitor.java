@@ -14,6 +14,8 @@ public interface MainlineCommandVisitor<X extends Exception> {
 
     void visit(MainlineCommand.WidenTargets command) throws X;
 
+    void visit(MainlineCommand.InvalidateBuilds command) throws X;
+
     void visit(MainlineCommand.RequeueChange command) throws X;
 
     void visit(MainlineCommand.RecordFence command) throws X;

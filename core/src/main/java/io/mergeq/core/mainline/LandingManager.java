@@ -99,6 +99,12 @@ public final class LandingManager implements MainlineCommandVisitor<CommandRejec
     }
 
     @Override
+    public void visit(MainlineCommand.InvalidateBuilds invalidation) throws CommandRejectedException {
+        requireIdleMainline(invalidation.mainlineCommit());
+        invalidateBuilds(state.requirePendingChange(invalidation.change()));
+    }
+
+    @Override
     public void visit(MainlineCommand.RequeueChange requeue) throws CommandRejectedException {
         requireIdleMainline(requeue.mainlineCommit());
         verdicts.requeueChange(state.requirePendingChange(requeue.change()));
@@ -180,10 +186,14 @@ public final class LandingManager implements MainlineCommandVisitor<CommandRejec
     private void invalidateBuildsIncluding(PendingChange change) {
         for (PendingChange dependent : change.getDependents()) {
             if (dependent.getBuilds().stream().anyMatch(build -> build.includesDependency(change))) {
-                state.events.add(new MainlineEvent.BuildsInvalidated(dependent.getId()));
-                builds.invalidateBuilds(dependent);
+                invalidateBuilds(dependent);
             }
         }
+    }
+
+    private void invalidateBuilds(PendingChange change) {
+        state.events.add(new MainlineEvent.BuildsInvalidated(change.getId()));
+        builds.invalidateBuilds(change);
     }
 
     private void rejectChange(MainlineCommand.RejectChange command) throws CommandRejectedException {
@@ -220,8 +230,7 @@ public final class LandingManager implements MainlineCommandVisitor<CommandRejec
             if (update.rewritten()) {
                 holds.holdChange(change, HoldReason.MAINLINE_REWRITTEN);
             } else if (change.fundedBuildCount > 0) {
-                state.events.add(new MainlineEvent.BuildsInvalidated(change.getId()));
-                builds.invalidateBuilds(change);
+                invalidateBuilds(change);
             }
         }
         if (update.extendsGraph()) {

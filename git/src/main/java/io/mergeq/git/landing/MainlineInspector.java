@@ -125,9 +125,32 @@ public final class MainlineInspector {
             return true;
         }
         TargetImpact impact = computeMainlineImpact(analyzer.analyzeDiff(commit + "^", commit), List.of());
-        return impact.targets().stream().allMatch(change.spec()::listsTarget)
-                && GraphEdit.findUnlistedInputs(impact.edit().newInputs(), List.of(getGraphEdit(change)))
-                        .isEmpty();
+        return listsTargets(change, impact)
+                && findExtendedTargets(change, impact).isEmpty();
+    }
+
+    /**
+     * Returns the heads of the {@code builds} that lack an edit of an input which {@code commit} adds, and which the submission of its
+     * {@code change} did not find. Returns nothing if {@code commit} affects a target that {@code change} lacks.
+     */
+    public Optional<Set<ChangeId>> findOutdatedChanges(
+            String commit, Submission change, List<OutdatedBuilds.BuildBase> builds) throws GitException {
+        DiffAnalysis diff = analyzer.analyzeDiff(commit + "^", commit);
+        TargetImpact impact = computeMainlineImpact(diff, List.of());
+        if (!listsTargets(change, impact)) {
+            return Optional.empty();
+        }
+        Set<String> extendedTargets = findExtendedTargets(change, impact);
+        return Optional.of(new OutdatedBuilds(mirror, history)
+                .findHeads(commit + "^", builds, paths -> diff.mayAffectTargets(paths, extendedTargets)));
+    }
+
+    private static boolean listsTargets(Submission change, TargetImpact impact) {
+        return impact.targets().stream().allMatch(change.spec()::listsTarget);
+    }
+
+    private static Set<String> findExtendedTargets(Submission change, TargetImpact impact) {
+        return GraphEdit.findUnlistedInputs(impact.edit().newInputs(), List.of(getGraphEdit(change)));
     }
 
     private static GraphEdit getGraphEdit(Submission change) {

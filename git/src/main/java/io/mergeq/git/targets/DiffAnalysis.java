@@ -1,5 +1,6 @@
 package io.mergeq.git.targets;
 
+import java.util.Collections;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.mergeq.core.queue.ChangeId;
@@ -75,6 +76,14 @@ public final class DiffAnalysis {
                 .filter(error -> Streams.stream(pendingImpacts)
                         .flatMap(impact -> impact.edit().newInputs().stream())
                         .noneMatch(target -> error.contains(GraphParser.describeUnknownTarget(target.name()))));
+    }
+
+    /** Returns whether an edit of {@code paths} may affect one of the targets {@code names} in the graph after this diff. */
+    public boolean mayAffectTargets(Set<String> paths, Set<String> names) {
+        GraphUnion union = new GraphUnion(List.of(after, Iterables.getLast(linkedInputs)));
+        // A graph that lists single files has no owner for a deleted one.
+        return paths.stream().anyMatch(path -> union.findOwners(List.of(path)).isEmpty())
+                || !Collections.disjoint(union.findTransitiveDependents(union.findOwners(paths)), names);
     }
 
     public String computePathDigest() {
