@@ -4,9 +4,9 @@ A model, as tester, found it. One change imports a package, and another starts t
 
 **Cause.** The lander compared only the dependents of each commit with the targets of its change. It never asked what the commit adds to the graph.
 
-**Fix.** A commit may add only the paths and dependencies that its submission found. Otherwise its change gets all targets and is built again. That also covers
+**Fix.** A commit may add only the paths and dependencies that its submission found. Otherwise the builds that lack an edit of them are [repeated](bug-git-widened-change-loses-its-order.md). That also covers
 a package that is pushed directly, a glob that gains a file, and an edge that the change adds again. The graphs around a group of commits decide the usual case.
 
-**Cost.** One more build of such a change, even if its first build had the other change.
+**Cost.** One more build of such a change.
 
 **Test.** `CurrentGraphTest.rebuildsAChangeThatGainsADependencyOnlyAfterAnother`.

@@ -26,8 +26,8 @@ change that supersedes it. With a new commit on top, it cannot be told from a br
 first force-push or restore, each submission lists those refs. Each leader lists them once. After `git commit --amend` on the mainline, branches on the old commit need a rebase.
 
 **What remains.** If no coordinator sees the removed commit, the remote and the queue are in the same state as if its author had only committed it to the
-branch. No fix exists for that: `RevertedContentTest.omitsDirectPushThatWasRemovedBeforeAnyPoll` is expected to fail. The same holds for a landing that a force-push
-removes between the loss of the cluster and the restore of an earlier backup, unless every landing wrote a permanent second record to the remote.
+branch. No fix exists for that: `RevertedContentTest.omitsDirectPushThatWasRemovedBeforeAnyPoll` is expected to fail. A landing that a force-push
+removes between the loss of the cluster and a restore has [its own account](bug-git-landing-removed-before-restore.md).
 
 **Tests.** `RevertedContentTest.refusesBranchOfDirectPushThatForcePushRemoved`, `landsAccidentalPushThatItsAuthorSubmits` and `refusesRemovedPushAboveRemovedPushOfAnotherAuthor`;
 `RestoredQueueTest.refusesBranchOfForgottenChangeThatForcePushRemoved` and `failsRestoredChangeWhoseLandingForcePushRemoved`.

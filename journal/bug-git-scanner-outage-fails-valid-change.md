@@ -16,6 +16,8 @@ An accepted copy counts only if six further pushes rule out a rate limit.
 | Revert the tip, or copy a file unchanged | Not built. A scanner that skips deletions or known blobs would accept it during its outage |
 
 **Limit.** A hook that accepts a probe or another change, and keeps declining this one, looks exactly like a rule against it. So a scanner's outage still fails a change if the scanner skips the files that were accepted.
+No probe can tell the two apart: a scanner of `*.java` files that is down gives the same answer to every push as a rule that forbids them, and such a rule must fail the change.
+`FailureIsolationTest.failsNoChangeWhileAHookAcceptsOnlyTheProbeThatItDoesNotScan` is expected to fail.
 
 **Tests.** `FailureIsolationTest.failsNothingWhileAHookCannotScanAnyFile`, `failsNoLoneChangeWhileAHookAcceptsOnlyAFileTypeThatItDoesNotScan` and `failsALoneChangeThatAHookDeclinesLikeTheFirstProbe`. Both testers' scripts pass on a real cluster.
 

@@ -1,10 +1,7 @@
 package io.mergeq.git;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,19 +35,15 @@ record MergeAttributes(Mirror mirror, String indexEntries) {
     }
 
     GitResult runCommand(String input, List<String> arguments) throws GitException {
-        try {
-            Path directory = Files.createTempDirectory("mergeq-merge");
-            try {
-                // Git writes the files, because the JVM's locale may not encode their names.
-                Git git = mirror.createWorkTreeGit(Files.createDirectory(directory.resolve("tree")))
-                        .withVariable(
-                                "GIT_INDEX_FILE", directory.resolve("index").toString());
-                git.runWithInput(indexEntries, "update-index", "-z", "--index-info");
-                git.runCommand("checkout-index", "--all");
-                return git.runUnchecked(input, arguments);
-            } finally {
-                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
+        try (TemporaryDirectory directory = TemporaryDirectory.create("mergeq-merge")) {
+            // Git writes the files, because the JVM's locale may not encode their names.
+            Git git = mirror.createWorkTreeGit(
+                            Files.createDirectory(directory.path().resolve("tree")))
+                    .withVariable(
+                            "GIT_INDEX_FILE", directory.path().resolve("index").toString());
+            git.runWithInput(indexEntries, "update-index", "-z", "--index-info");
+            git.runCommand("checkout-index", "--all");
+            return git.runUnchecked(input, arguments);
         } catch (IOException e) {
             throw new GitException("cannot merge with " + FILE_NAME + ": " + e.getMessage());
         }

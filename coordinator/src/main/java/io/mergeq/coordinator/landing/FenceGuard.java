@@ -4,6 +4,7 @@ import io.mergeq.core.RulesVersion;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.history.MoveRecords;
 import io.mergeq.git.landing.FenceOwner;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.RemoteIdentity;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides by the {@link FenceOwner}. A later epoch of a cluster takes the fence from an earlier one. Another cluster's fence is
- * taken only by a queue that has never landed a change, because that queue replaces a deleted one. Confined to the lander's thread.
+ * taken only by a queue that has never landed a change, because that queue replaces a deleted one. Only the lander's thread may claim it.
  */
 public final class FenceGuard implements LandingGuard {
     private final LandingQueue queue;
@@ -24,7 +25,17 @@ public final class FenceGuard implements LandingGuard {
     private long claimedEpoch;
 
     private record QueueState(
-            long epoch, @Nullable String commit, boolean hasChanges, boolean hasLanded, boolean allowsClaim) {}
+            long epoch,
+            @Nullable String commit,
+            boolean hasChanges,
+            boolean hasLanded,
+            boolean isUpgraded,
+            boolean hasIntent) {
+        /** A claim could hide the landing of an intent that has no owner, which a leader of release 0.4 may still open. */
+        boolean allowsClaim() {
+            return isUpgraded && !hasIntent;
+        }
+    }
 
     public FenceGuard(LandingQueue queue, Mirror mirror, LandingOptions options, String lineage) {
         this.queue = queue;
@@ -53,11 +64,26 @@ public final class FenceGuard implements LandingGuard {
                         RemoteIdentity.requireSameRepository(mirror, options.fenceRef(), oldCommit, tip);
                     }
                 }
+                recordRemovedLandings(owner, refs.fence());
                 self.claimFence(mirror, options, refs, clock.instant().getEpochSecond());
             }
             claimedEpoch = state.epoch();
         }
         return epoch == claimedEpoch;
+    }
+
+    @Override
+    public void recordRemovedLandings() throws GitException {
+        String fence = RemoteRefs.readRefs(mirror, options.fenceRef()).fence();
+        recordRemovedLandings(checkOwner(readState(), fence), fence);
+    }
+
+    /** The fetch follows the read of {@code fence}, so the tip lacks a commit of that fence only after a force-push. */
+    private void recordRemovedLandings(Optional<FenceOwner> owner, String fence) throws GitException {
+        Optional<String> oldTip = isOwnLineage(owner) ? FenceOwner.readMainline(mirror, fence) : Optional.empty();
+        if (oldTip.isPresent()) {
+            new MoveRecords(mirror).recordRemovedCommits(oldTip.get(), mirror.fetchMainline());
+        }
     }
 
     @Override
@@ -77,7 +103,7 @@ public final class FenceGuard implements LandingGuard {
     public String createIntentId(String uniqueId, String expectedFence) throws GitException {
         QueueState state = readState();
         checkOwner(state, expectedFence);
-        return new FenceOwner(lineage, state.epoch()).createIntentId(uniqueId);
+        return new FenceOwner(lineage, state.epoch()).createIntentId(uniqueId, state.isUpgraded());
     }
 
     private Optional<FenceOwner> checkOwner(QueueState state, String fence) throws GitException {
@@ -103,13 +129,13 @@ public final class FenceGuard implements LandingGuard {
                         + "; correct the URL, or stop that cluster and push any commit to that ref");
     }
 
-    /** A claim could hide the landing of an intent that has no owner, which a leader of release 0.4 may still open. */
     private QueueState readState() {
         return queue.readState((view, submissions) -> new QueueState(
                 view.getControls().epoch(),
                 view.getMainline().getCommit(),
                 view.getNextSequence() > 0,
                 view.getFinalCount(FinalState.LANDED) > 0,
-                view.getRulesVersion() >= RulesVersion.V4 && view.getMainline().getIntent() == null));
+                view.getRulesVersion() >= RulesVersion.V4,
+                view.getMainline().getIntent() != null));
     }
 }

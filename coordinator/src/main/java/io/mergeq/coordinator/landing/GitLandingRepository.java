@@ -1,8 +1,5 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.git.landing.OutdatedBuilds.BuildBase;
-import java.util.Set;
-import java.util.Optional;
 import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
@@ -18,11 +15,14 @@ import io.mergeq.git.landing.IntentPusher;
 import io.mergeq.git.landing.JobFile;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
+import io.mergeq.git.landing.OutdatedBuilds.BuildBase;
 import io.mergeq.git.landing.RemoteIdentity;
 import io.mergeq.git.landing.RemovedLandingCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -12,6 +12,9 @@ public interface LandingGuard {
         return false;
     }
 
+    /** Records the commits that a force-push has removed since the latest push of the fence, which a restored queue may never have seen. */
+    default void recordRemovedLandings() throws GitException {}
+
     /** Checks the remote before the queue follows its mainline from {@code oldCommit} to {@code tip}. */
     default void checkMove(String oldCommit, String tip) throws GitException {}
 

@@ -1,7 +1,5 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.git.landing.OutdatedBuilds.BuildBase;
-import java.util.Optional;
 import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineUpdate;
@@ -11,8 +9,10 @@ import io.mergeq.git.ApplyResult;
 import io.mergeq.git.GitException;
 import io.mergeq.git.landing.IntentOutcome;
 import io.mergeq.git.landing.JobFile;
+import io.mergeq.git.landing.OutdatedBuilds.BuildBase;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** The lander's only access to git. Calls block, and each may be repeated after an exception. */

@@ -62,6 +62,9 @@ public final class MainlineRecorder {
     public synchronized void recordRemoteTip() throws GitException {
         // The fetch follows the read, so that an older tip is not taken for a rewrite.
         LandingState state = queue.readState(LandingState::readState);
+        if (state.fenceEpoch() != state.epoch()) {
+            guard.recordRemovedLandings();
+        }
         if (state.intent() == null) {
             String tip = repository.fetchMainline();
             if (!tip.equals(state.commit())) {

@@ -1,14 +1,12 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.ledger.BuildResult;
 import com.google.common.base.Strings;
-import io.mergeq.git.landing.OutdatedBuilds.BuildBase;
-import java.util.Optional;
 import io.mergeq.config.ConfigException;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
@@ -17,9 +15,11 @@ import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;
 import io.mergeq.git.LegacyRestorer;
+import io.mergeq.git.landing.OutdatedBuilds.BuildBase;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

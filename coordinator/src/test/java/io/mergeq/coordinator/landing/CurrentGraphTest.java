@@ -1,6 +1,5 @@
 package io.mergeq.coordinator.landing;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.queue.ChangeId;
@@ -10,6 +9,7 @@ import io.mergeq.git.targets.TargetAnalyzer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.mergeq.core.command.Control;
@@ -287,6 +288,22 @@ class FailureIsolationTest {
         queue.remote.installHook("update", "");
         queue.runLander();
         queue.assertLanded("valid");
+    }
+
+    /** Expected to fail: the hook behaves exactly like a rule against the change's files. */
+    @Test
+    void failsNoChangeWhileAHookAcceptsOnlyTheProbeThatItDoesNotScan() throws IOException {
+        queue.remote.installHook("update", """
+                [ $1 = refs/heads/main ] || exit 0
+                git diff --quiet $2 $3 -- '*.java' || { echo 'the scan has failed'; exit 1; }
+                """);
+        queue.submitChange("valid", "x/Main.java", "1");
+        queue.runBuilds("valid");
+        runSteps(8);
+
+        assertThatThrownBy(() -> assertThat(queue.getChange("valid")).isNotNull())
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -122,7 +122,12 @@ final class LandingFixture implements LandingQueue {
     /** The state of the queue at one time. */
     interface Backup {
         /** Restores the state, with a leader that has an empty mirror, and runs the lander. */
-        void restoreQueue() throws IOException;
+        default void restoreQueue() throws IOException {
+            restoreState().runLander();
+        }
+
+        /** Like {@link #restoreQueue}, without a step of the lander. */
+        LandingFixture restoreState() throws IOException;
     }
 
     Backup createBackup() {
@@ -138,7 +143,7 @@ final class LandingFixture implements LandingQueue {
             applyCommand(new Command.StartEpoch(getView().getControls().epoch() + 1, 0, null));
             applyCommand(new Command.CloseSession(SessionId.PREVIOUS_EPOCH));
             replaceLeader();
-            runLander();
+            return this;
         };
     }
 

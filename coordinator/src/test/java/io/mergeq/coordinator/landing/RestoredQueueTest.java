@@ -12,6 +12,7 @@ import io.mergeq.git.submission.CommitPins;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -194,6 +195,72 @@ class RestoredQueueTest {
 
         assertThatThrownBy(() -> history.branches.submitBranch(branch))
                 .hasMessageContainingAll(leak, "of change leak, which a force-push removed", "x/feature");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"leak, true", "child, true", "leak, false"})
+    void refusesBranchOfLandingThatWasRemovedWhileNoClusterRan(String branch, boolean hasTakenFence)
+            throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        LandingFixture.Backup backup = queue.createBackup();
+        String leak = history.landNewBranch("leak", "main", FEATURE);
+        history.landNewBranch("later", "main", Map.of("z/later", "1"));
+        remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", oldTip);
+        backup.restoreState();
+        if (hasTakenFence) {
+            queue.runLander();
+        }
+        history.pushCommit("child", "leak", CHILD);
+
+        assertThatThrownBy(() -> history.branches.submitBranch(branch))
+                .hasMessageContainingAll(leak, "of change leak, which a force-push removed");
+    }
+
+    /** The second case is expected to fail: nothing tells which changes a pruned commit has held. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsRestoredChangeWhoseLandingWasRemovedWhileNoClusterRan(boolean isPruned) throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        history.branches.submitNewBranch("leak", "main", FEATURE);
+        LandingFixture.Backup backup = queue.createBackup();
+        history.landBranch("leak");
+        remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", oldTip);
+        if (isPruned) {
+            remote.getRemoteGit().runCommand("gc", "--prune=now");
+        }
+        backup.restoreQueue();
+
+        history.resolveChange("leak");
+
+        if (isPruned) {
+            assertThat(remote.listLandedChangeIds()).as("expected to fail").contains("leak");
+        } else {
+            queue.assertFailed("leak", FailureReason.MERGE_CONFLICT, "which a force-push removed");
+        }
+    }
+
+    @Test
+    void followsForcePushWhoseRecordExceedsMessageLimitOfHook() throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        LandingFixture.Backup backup = queue.createBackup();
+        List<String> ids = List.of("first", "second", "third");
+        for (String id : ids) {
+            history.landNewBranch(id, oldTip, Map.of("x/" + id, "1"));
+        }
+        remote.installHook("update", """
+                for commit in $(git rev-list $3 --not --all); do
+                  [ $(git log -1 --format=%B $commit | wc -c) -le 200 ] || { echo 'the message is too long'; exit 1; }
+                done
+                """);
+
+        history.moveMainline(oldTip);
+
+        assertThat(queue.getMainline().getCommit()).isEqualTo(oldTip);
+        backup.restoreQueue();
+        for (String id : ids) {
+            assertThatThrownBy(() -> history.branches.submitBranch(id))
+                    .hasMessageContaining("of change " + id + ", which a force-push removed");
+        }
     }
 
     @Test

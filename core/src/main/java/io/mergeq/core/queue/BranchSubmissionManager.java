@@ -33,6 +33,7 @@ public final class BranchSubmissionManager {
                 state.getMainline().getCommit(),
                 state.getMainline().getLastRewrite() != null,
                 state.controls.epoch() != 0,
+                state.controls.epoch() != state.controls.fenceEpoch(),
                 state.getFinalCount(FinalState.LANDED),
                 state.timeMs,
                 state.rulesVersion);

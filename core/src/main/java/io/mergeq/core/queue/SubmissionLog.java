@@ -19,6 +19,7 @@ public final class SubmissionLog {
      * @param mainlineCommit null if no leader has read the repository yet
      * @param mainlineRewritten whether a force-push has ever removed a commit of the mainline
      * @param restored whether a restore or a recovery may have lost final changes
+     * @param awaitsFence whether the restored or recovered queue has yet to record what its predecessor did on the remote
      */
     public record Read(
             Entry lastEntry,
@@ -27,6 +28,7 @@ public final class SubmissionLog {
             @Nullable String mainlineCommit,
             boolean mainlineRewritten,
             boolean restored,
+            boolean awaitsFence,
             long landedCount,
             long timeMs,
             int rulesVersion) {

@@ -11,12 +11,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The facts about moves of the mainline that its history does not show. They are refs on the remote, so a restore does not lose
- * them. Each is a commit without files or parents, whose message has only ids, so it keeps no removed content.
+ * them. Each is a chain of commits without files, whose messages have only ids, so it keeps no removed content.
  */
 public record MoveRecords(Mirror mirror) {
     private static final String REMOVED_PREFIX = "refs/mergeq/removed/";
@@ -29,6 +30,11 @@ public record MoveRecords(Mirror mirror) {
     /** A record has the newest commits of its move. */
     private static final int MAX_COMMIT_COUNT = 10_000;
 
+    private static final int MESSAGES_PER_READ = 50;
+
+    /** A hook may limit the size of a message, so a refused record is pushed again with this many times fewer entries per commit. */
+    private static final int SPLIT_FACTOR = 10;
+
     private static final Duration PUSH_TIMEOUT = Duration.ofMinutes(2);
 
     /** A commit that a force-push removed. {@code change} and {@code listedCommits} come from the trailers of a landing. */
@@ -36,28 +42,30 @@ public record MoveRecords(Mirror mirror) {
 
     /** Records the commits that the move from {@code oldCommit} to the fetched {@code tip} removes, if any. */
     public void recordRemovedCommits(String oldCommit, String tip) throws GitException {
-        List<String> lines = new ArrayList<>();
+        List<String> entries = new ArrayList<>();
         if (mirror.tryFetchCommits(List.of(oldCommit))) {
-            String range = tip + ".." + oldCommit;
-            List<String> fields = mirror.getGit()
-                    .runCommand("log", "-z", "--max-count=" + MAX_COMMIT_COUNT, "--format=%H%x00%B", range)
-                    .splitFields();
-            Lists.partition(fields, 2).forEach(row -> addLines(row.get(0), row.get(1), lines));
+            for (List<String> commits : Lists.partition(listCommits(tip + ".." + oldCommit), MESSAGES_PER_READ)) {
+                List<String> fields = mirror.getGit()
+                        .runWithInput(
+                                String.join("\n", commits) + "\n",
+                                "log",
+                                "-z",
+                                "--no-walk=unsorted",
+                                "--format=%H%x00%B",
+                                "--stdin")
+                        .splitFields();
+                Lists.partition(fields, 2).forEach(row -> entries.add(formatEntry(row.get(0), row.get(1))));
+            }
         } else {
-            lines.add(oldCommit);
+            entries.add(oldCommit);
         }
-        pushRecord(REMOVED_PREFIX, "Commits that a force-push removed", lines, tip);
+        pushRecord(REMOVED_PREFIX, "Commits that a force-push removed", entries, tip);
     }
 
     /** Records the commits that the fetched {@code tip} has gained since {@code oldCommit}, the tip in a restored state. */
     public void recordUnseenCommits(String oldCommit, String tip) throws GitException {
         String range = mirror.tryFetchCommits(List.of(oldCommit)) ? oldCommit + ".." + tip : tip;
-        List<String> lines = mirror.getGit()
-                .runCommand("rev-list", "--max-count=" + MAX_COMMIT_COUNT, range)
-                .output()
-                .lines()
-                .toList();
-        pushRecord(UNSEEN_PREFIX, "Commits that a restored queue has not seen arrive", lines, tip);
+        pushRecord(UNSEEN_PREFIX, "Commits that a restored queue has not seen arrive", listCommits(range), tip);
     }
 
     public List<RemovedCommit> readRemovedCommits() throws GitException {
@@ -81,31 +89,55 @@ public record MoveRecords(Mirror mirror) {
         return Set.copyOf(readLines(UNSEEN_PREFIX));
     }
 
-    private static void addLines(String commit, String message, List<String> lines) {
-        lines.add(commit);
+    private List<String> listCommits(String range) throws GitException {
+        return mirror.getGit()
+                .runCommand("rev-list", "--max-count=" + MAX_COMMIT_COUNT, range)
+                .output()
+                .lines()
+                .toList();
+    }
+
+    private static String formatEntry(String commit, String message) {
+        StringJoiner lines = new StringJoiner("\n").add(commit);
         ChangeId change = SquashedMessage.findChangeId(message);
         if (change != null) {
             lines.add(CHANGE_PREFIX + change);
             SquashedMessage.findListedCommits(message).forEach(id -> lines.add(LISTED_PREFIX + id));
         }
+        return lines.toString();
     }
 
-    /** The record depends only on the move, so a repeated or concurrent push adds no second one. */
-    private void pushRecord(String prefix, String subject, List<String> lines, String tip) throws GitException {
-        if (lines.isEmpty()) {
+    /** The record depends only on the move and the remote's hooks, so a repeated or concurrent push adds no second one. */
+    private void pushRecord(String prefix, String subject, List<String> entries, String tip) throws GitException {
+        if (entries.isEmpty()) {
             return;
         }
         long timeS = Long.parseLong(
                 mirror.getGit().runCommand("log", "-1", "--format=%ct", tip).getFirstLine());
-        CommitWriter writer = new CommitWriter(mirror);
-        String commit = writer.writeInternalCommit(
-                writer.writeEmptyTree(), List.of(), timeS, subject + "\n\n" + String.join("\n", lines) + "\n");
-        String ref = prefix + commit;
-        GitResult push = mirror.pushRefs(List.of(commit + ":" + ref), PUSH_TIMEOUT);
-        if (push.exitStatus() != 0 && !mirror.listRemoteRefs(prefix).contains(ref)) {
-            throw new GitException("the queue follows the mainline only after a push of " + ref + ", which failed: "
-                    + push.errorOutput().strip() + " " + push.output().strip());
+        for (int size = entries.size(); ; size = Math.max(1, size / SPLIT_FACTOR)) {
+            String commit = writeRecord(subject, Lists.partition(entries, size), timeS);
+            String ref = prefix + commit;
+            GitResult push = mirror.pushRefs(List.of(commit + ":" + ref), PUSH_TIMEOUT);
+            if (push.exitStatus() == 0 || mirror.listRemoteRefs(prefix).contains(ref)) {
+                return;
+            }
+            if (size == 1) {
+                throw new GitException("the queue follows the mainline only after a push of " + ref + ", which failed: "
+                        + push.errorOutput().strip() + " " + push.output().strip());
+            }
         }
+    }
+
+    /** Writes a chain with one commit for each of {@code parts}, and returns its tip. */
+    private String writeRecord(String subject, List<List<String>> parts, long timeS) throws GitException {
+        CommitWriter writer = new CommitWriter(mirror);
+        String tree = writer.writeEmptyTree();
+        List<String> parents = List.of();
+        for (List<String> entries : parts) {
+            String message = subject + "\n\n" + String.join("\n", entries) + "\n";
+            parents = List.of(writer.writeInternalCommit(tree, parents, timeS, message));
+        }
+        return parents.get(0);
     }
 
     private List<String> readLines(String prefix) throws GitException {
@@ -119,7 +151,7 @@ public record MoveRecords(Mirror mirror) {
         }
         mirror.fetchCommits(records);
         return mirror.getGit()
-                .runWithInput(String.join("\n", records) + "\n", "log", "--no-walk", "--format=%b", "--stdin")
+                .runWithInput(String.join("\n", records) + "\n", "log", "--format=%b", "--stdin")
                 .output()
                 .lines()
                 .filter(line -> !line.isEmpty())

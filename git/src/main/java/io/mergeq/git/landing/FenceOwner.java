@@ -17,6 +17,10 @@ import java.util.regex.Pattern;
  */
 public record FenceOwner(String lineage, long epoch) {
     private static final Pattern MESSAGE = Pattern.compile("Intent \\S+@(\\w+)\\.(\\d{1,18}) ");
+    private static final Pattern COMMIT_ID = Pattern.compile("[0-9a-f]{40}");
+
+    /** Starts the id of an intent whose fence names the mainline's tip. No UUID starts with it. */
+    private static final String NAMED_MAINLINE_PREFIX = "m";
 
     /** Returns nothing for an absent {@code fence}, and for one that an operator or a release up to 0.4 has pushed. */
     public static Optional<FenceOwner> readOwner(Mirror mirror, String fence) throws GitException {
@@ -31,14 +35,36 @@ public record FenceOwner(String lineage, long epoch) {
                 : Optional.empty();
     }
 
-    public String createIntentId(String uniqueId) {
-        return uniqueId + "@" + lineage + "." + epoch;
+    /** Returns the tip that the mainline had when {@code fence} was pushed, if that fence names it. */
+    public static Optional<String> readMainline(Mirror mirror, String fence) throws GitException {
+        mirror.fetchCommits(List.of(fence));
+        return mirror.getGit()
+                .runCommand("log", "-1", "--format=%b", fence)
+                .output()
+                .lines()
+                .filter(COMMIT_ID.asMatchPredicate())
+                .findFirst();
+    }
+
+    /** Returns the message of a fence that decides {@code intent}, and leaves the mainline at {@code tip}. */
+    static String formatMessage(LandingIntent intent, String outcome, String tip) {
+        return "Intent " + intent.id() + " " + outcome + "\n"
+                + (intent.id().startsWith(NAMED_MAINLINE_PREFIX) ? "\n" + tip + "\n" : "");
+    }
+
+    /** {@code namesMainline} must be false while a leader of release 0.4, which would not recognize that fence, may decide the intent. */
+    public String createIntentId(String uniqueId, boolean namesMainline) {
+        return (namesMainline ? NAMED_MAINLINE_PREFIX : "") + uniqueId + "@" + lineage + "." + epoch;
     }
 
     /** Moves the fence from the value in {@code refs} to one of this owner, or throws. */
     public void claimFence(Mirror mirror, LandingOptions options, RemoteRefs refs, long timeS) throws GitException {
         new GitIntentRemote(mirror, options)
                 .pushAbandonment(new LandingIntent(
-                        createIntentId(UUID.randomUUID().toString()), refs.tip(), refs.fence(), timeS, List.of()));
+                        createIntentId(UUID.randomUUID().toString(), /* namesMainline= */ true),
+                        refs.tip(),
+                        refs.fence(),
+                        timeS,
+                        List.of()));
     }
 }

@@ -41,7 +41,7 @@ record GitIntentRemote(Mirror mirror, LandingOptions options) implements IntentR
         try {
             push = pushFence(
                     intent,
-                    writeFence(intent, "landed"),
+                    writeLandingFence(intent, intent.commitTimeS()),
                     List.of(
                             "--atomic",
                             "--force-with-lease=" + branchRef + ":" + intent.baseCommit(),
@@ -56,7 +56,8 @@ record GitIntentRemote(Mirror mirror, LandingOptions options) implements IntentR
 
     @Override
     public void pushAbandonment(LandingIntent intent) throws GitException {
-        GitResult push = pushFence(intent, writeFence(intent, "abandoned"), List.of());
+        String message = FenceOwner.formatMessage(intent, "abandoned", intent.baseCommit());
+        GitResult push = pushFence(intent, writeFence(intent, message, intent.commitTimeS()), List.of());
         if (push.exitStatus() != 0) {
             throw new GitException("the push of " + options.fenceRef() + " failed: "
                     + PushRefusal.fromPush(push, options.fenceRef()).formatMessage());
@@ -66,7 +67,8 @@ record GitIntentRemote(Mirror mirror, LandingOptions options) implements IntentR
     @Override
     public boolean isLandingFence(LandingIntent intent, String fence) throws GitException {
         // Version 0.1.0 wrote fences with time 0.
-        return fence.equals(writeFence(intent, "landed")) || fence.equals(writeFence(intent, "landed", 0));
+        return fence.equals(writeLandingFence(intent, intent.commitTimeS()))
+                || fence.equals(writeLandingFence(intent, 0));
     }
 
     private IntentOutcome findCause(LandingIntent intent, String branchRef, GitResult push) {
@@ -89,18 +91,14 @@ record GitIntentRemote(Mirror mirror, LandingOptions options) implements IntentR
         return mirror.pushRefs(arguments, PUSH_TIMEOUT);
     }
 
-    /** The time is recent, because both sides of a push read all history that is newer than a pushed commit. */
-    private String writeFence(LandingIntent intent, String outcome) throws GitException {
-        return writeFence(intent, outcome, intent.commitTimeS());
+    private String writeLandingFence(LandingIntent intent, long timeS) throws GitException {
+        return writeFence(intent, FenceOwner.formatMessage(intent, "landed", intent.getTipCommit()), timeS);
     }
 
-    private String writeFence(LandingIntent intent, String outcome, long timeS) throws GitException {
+    /** {@code timeS} should be recent, because both sides of a push read all history that is newer than a pushed commit. */
+    private String writeFence(LandingIntent intent, String message, long timeS) throws GitException {
         CommitWriter writer = new CommitWriter(mirror);
-        return writer.writeInternalCommit(
-                writer.writeEmptyTree(),
-                listFenceParents(intent),
-                timeS,
-                "Intent " + intent.id() + " " + outcome + "\n");
+        return writer.writeInternalCommit(writer.writeEmptyTree(), listFenceParents(intent), timeS, message);
     }
 
     /** A fence that is a branch only moves forward, because code hosts refuse to force-push a protected branch. */

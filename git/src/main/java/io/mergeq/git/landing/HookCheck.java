@@ -1,6 +1,7 @@
 package io.mergeq.git.landing;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ListMultimap;
 import io.mergeq.config.LandingConfig;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.git.CommitOptions;
@@ -64,12 +65,8 @@ public final class HookCheck {
     /** Returns whether the remote always declines the commits of {@code intent}, and always accepts one of {@code commits}. */
     public boolean isDeclinedUnlike(LandingIntent intent, String branchRef, List<String> commits) throws GitException {
         PushRefusal refusal = runHooks(intent.getTipCommit(), branchRef);
-        for (String probe : commits) {
-            if (isAccepted(runHooks(probe, branchRef), refusal)) {
-                return followsCommits(intent, branchRef, refusal, probe);
-            }
-        }
-        return false;
+        Optional<String> probe = findAcceptedProbe(commits, branchRef, refusal);
+        return probe.isPresent() && followsCommits(intent, branchRef, refusal, probe.get());
     }
 
     /**
@@ -79,8 +76,12 @@ public final class HookCheck {
     private boolean isDeclinedUnlikeCopies(LandingIntent intent, String branchRef, PushRefusal refusal)
             throws GitException {
         Optional<String> probe = Optional.empty();
-        for (String extension : probes.listExtensions(intent.baseCommit() + ".." + intent.getTipCommit())) {
-            probe = findAcceptedCopy(intent, branchRef, refusal, extension);
+        String base = intent.baseCommit();
+        ListMultimap<String, HookProbes.Sample> samples = probes.readSamples(base);
+        for (String extension :
+                probes.readSamples(base + ".." + intent.getTipCommit()).keySet()) {
+            probe = findAcceptedProbe(
+                    probes.writeCopies(base, intent.commitTimeS(), samples.get(extension)), branchRef, refusal);
             if (probe.isEmpty()) {
                 return false;
             }
@@ -88,10 +89,9 @@ public final class HookCheck {
         return probe.isPresent() && followsCommits(intent, branchRef, refusal, probe.get());
     }
 
-    private Optional<String> findAcceptedCopy(
-            LandingIntent intent, String branchRef, PushRefusal refusal, String extension) throws GitException {
-        for (HookProbes.Sample sample : probes.listSamples(intent.baseCommit(), extension)) {
-            String probe = probes.writeCopy(intent.baseCommit(), intent.commitTimeS(), sample);
+    private Optional<String> findAcceptedProbe(List<String> commits, String branchRef, PushRefusal refusal)
+            throws GitException {
+        for (String probe : commits) {
             if (isAccepted(runHooks(probe, branchRef), refusal)) {
                 return Optional.of(probe);
             }

@@ -1,20 +1,19 @@
 package io.mergeq.git.landing;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.io.Files;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.CommitWriter;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.TemporaryDirectory;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -33,8 +32,8 @@ final class HookProbes {
     private static final Pattern RAW_ENTRY =
             Pattern.compile(":\\d+ 100\\d+ \\w+ (?<blob>\\w+) \\w\t(?<directory>\"?(?:.*/)?)(?<name>.+)");
 
-    /** A file that the hooks have accepted. {@code copyPath} is in its directory and has its extension. */
-    record Sample(String blob, String copyPath) {}
+    /** A file of a commit. {@code directory} is empty or ends with a slash, apart from git's opening quote. */
+    record Sample(String blob, String directory, String name) {}
 
     private final Mirror mirror;
     private final CommitWriter writer;
@@ -49,41 +48,27 @@ final class HookProbes {
         return writeCommit(tipCommit, commitTimeS, "mergeq-hook-check.txt", "A probe of the hooks.\n");
     }
 
-    /** Writes a commit on {@code tipCommit} that adds a copy of {@code sample}, with one more newline. */
-    String writeCopy(String tipCommit, long commitTimeS, Sample sample) throws GitException {
-        String content =
-                mirror.getGit().runCommand("cat-file", "blob", sample.blob()).output();
-        return writeCommit(tipCommit, commitTimeS, sample.copyPath(), content + "\n");
-    }
-
-    /** Returns the extensions of the files that the commits of {@code range} add or modify. */
-    Set<String> listExtensions(String range) throws GitException {
-        Set<String> extensions = new TreeSet<>();
-        Matcher entry = readEntries(range);
-        while (entry.find()) {
-            extensions.add(getExtension(entry));
-        }
-        return extensions;
-    }
-
-    /** Returns small files with {@code extension} that the latest commits up to {@code tipCommit} added or modified, each of another directory. */
-    List<Sample> listSamples(String tipCommit, String extension) throws GitException {
-        List<Sample> samples = new ArrayList<>();
+    /** Writes commits on {@code tipCommit} that each add a copy of a small one of {@code samples}, of another directory, with one more newline. */
+    List<String> writeCopies(String tipCommit, long commitTimeS, List<Sample> samples) throws GitException {
+        List<String> commits = new ArrayList<>();
         Set<String> directories = new HashSet<>();
-        Matcher entry = readEntries(tipCommit);
-        while (directories.size() < MAX_SAMPLE_COUNT && entry.find()) {
-            String directory = entry.group("directory");
-            String blob = entry.group("blob");
-            if (getExtension(entry).equals(extension) && directories.add(directory) && isSmall(blob)) {
-                samples.add(new Sample(blob, directory + "mergeq_hook_check_" + entry.group("name")));
+        for (Sample sample : samples) {
+            if (directories.size() < MAX_SAMPLE_COUNT
+                    && directories.add(sample.directory())
+                    && isSmall(sample.blob())) {
+                String content = mirror.getGit()
+                        .runCommand("cat-file", "blob", sample.blob())
+                        .output();
+                String path = sample.directory() + "mergeq_hook_check_" + sample.name();
+                commits.add(writeCommit(tipCommit, commitTimeS, path, content + "\n"));
             }
         }
-        return samples;
+        return commits;
     }
 
-    /** Returns a matcher of the files that the latest commits of {@code range} added or modified. */
-    private Matcher readEntries(String range) throws GitException {
-        return RAW_ENTRY.matcher(mirror.getGit()
+    /** Returns the files that the latest commits of {@code range} added or modified, by extension and newest first. */
+    ListMultimap<String, Sample> readSamples(String range) throws GitException {
+        Matcher entry = RAW_ENTRY.matcher(mirror.getGit()
                 .runCommand(
                         "-c",
                         "core.quotePath=true",
@@ -97,10 +82,15 @@ final class HookProbes {
                         "--diff-filter=AM",
                         range)
                 .output());
-    }
-
-    private static String getExtension(Matcher entry) {
-        return com.google.common.io.Files.getFileExtension(entry.group("name").replace("\"", ""));
+        ListMultimap<String, Sample> samples =
+                MultimapBuilder.treeKeys().arrayListValues().build();
+        while (entry.find()) {
+            String name = entry.group("name");
+            samples.put(
+                    Files.getFileExtension(name.replace("\"", "")),
+                    new Sample(entry.group("blob"), entry.group("directory"), name));
+        }
+        return samples;
     }
 
     private boolean isSmall(String blob) throws GitException {
@@ -118,20 +108,15 @@ final class HookProbes {
 
     /** Returns the tree of {@code commit} with one more file. */
     private String addFile(String commit, String path, String content) throws GitException {
-        try {
-            Path directory = Files.createTempDirectory("mergeq-probe");
-            try {
-                Git git = mirror.getGit()
-                        .withVariable(
-                                "GIT_INDEX_FILE", directory.resolve("index").toString());
-                String blob = git.runWithInput(content, "hash-object", "-w", "--stdin")
-                        .getFirstLine();
-                git.runCommand("read-tree", commit);
-                git.runWithInput("100644 " + blob + "\t" + path + "\n", "update-index", "--index-info");
-                return git.runCommand("write-tree").getFirstLine();
-            } finally {
-                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
+        try (TemporaryDirectory directory = TemporaryDirectory.create("mergeq-probe")) {
+            Git git = mirror.getGit()
+                    .withVariable(
+                            "GIT_INDEX_FILE", directory.path().resolve("index").toString());
+            String blob =
+                    git.runWithInput(content, "hash-object", "-w", "--stdin").getFirstLine();
+            git.runCommand("read-tree", commit);
+            git.runWithInput("100644 " + blob + "\t" + path + "\n", "update-index", "--index-info");
+            return git.runCommand("write-tree").getFirstLine();
         } catch (IOException e) {
             throw new GitException("cannot write a probe of the hooks: " + e.getMessage());
         }

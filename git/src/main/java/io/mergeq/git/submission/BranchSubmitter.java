@@ -221,9 +221,9 @@ public final class BranchSubmitter {
         String fetchedMainline = branch.mainlineCommit();
         boolean isRecorded = fetchedMainline.equals(queueMainline)
                 || queue.findIntent(fetchedMainline).isPresent();
-        if (!isRecorded) {
+        if (!isRecorded || state.awaitsFence()) {
             queue.recordMainline();
-            isRecorded = !queueMainline.equals(updateIndex().mainlineCommit());
+            isRecorded |= !queueMainline.equals(updateIndex().mainlineCommit());
         }
         LandedChanges landed = new LandedChanges(mirror, queue, commitOptions, state, branch);
         if (!isRecorded && landed.dependsOnUnrecordedCommit()) {

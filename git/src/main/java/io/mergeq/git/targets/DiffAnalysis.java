@@ -1,12 +1,12 @@
 package io.mergeq.git.targets;
 
-import java.util.Collections;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.git.ModifiedPaths;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
