@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +50,8 @@ public final class Lander {
     /** A refused push is followed by those of the hook check and of the fence. */
     private static final int PUSHES_PER_REFUSAL = 3;
 
+    private static final String PAUSE_REASON = "landing is paused";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Lander.class);
 
     private final LandingQueue queue;
@@ -63,6 +66,9 @@ public final class Lander {
     private final LandingGuard guard;
     private final Supplier<String> intentIds;
     private final FailureIsolation isolation = new FailureIsolation();
+
+    /** The intent whose push blocks the current step. */
+    private final AtomicReference<@Nullable LandingIntent> pushedIntent = new AtomicReference<>();
 
     private Instant polledAt = Instant.EPOCH;
     /** No landing starts in this interval. Its lower bound ends the delay if the clock steps back. */
@@ -122,6 +128,18 @@ public final class Lander {
         } catch (IOException | RuntimeException e) {
             reportRemoteError(state, LandingDiagnosis.describeError(e));
             return StepResult.BACK_OFF;
+        }
+    }
+
+    /**
+     * Moves the fence if landing has been paused since the running push began, so that this push fails. Another thread calls
+     * it during {@link #runStep}, which records the outcome.
+     */
+    void abandonPausedPush() throws GitException {
+        LandingIntent intent = pushedIntent.get();
+        if (intent != null && queue.readState((view, submissions) -> LandingState.isPaused(view, intent))) {
+            repository.abandonIntent(intent, PAUSE_REASON);
+            pushedIntent.compareAndSet(intent, null);
         }
     }
 
@@ -243,13 +261,14 @@ public final class Lander {
         boolean checked = intent.equals(checkedIntent);
         checkedIntent = null;
         if (state.paused()) {
-            return repository.abandonIntent(intent, "landing is paused");
+            return repository.abandonIntent(intent, PAUSE_REASON);
         }
         // Git skips the compare-and-swap of a fence that already has the new value. If an intent were pushed twice, the
         // later push could therefore restore commits that an operator has removed.
         if (!checked) {
             return repository.abandonIntent(intent, "an earlier attempt may still be running");
         }
+        pushedIntent.set(intent);
         try {
             return repository.finishIntent(intent, state.changes());
         } catch (RuntimeException | StackOverflowError e) {
@@ -258,6 +277,8 @@ public final class Lander {
             return outcome.kind() == IntentOutcome.Kind.LANDED
                     ? outcome
                     : new IntentOutcome(IntentOutcome.Kind.INCONCLUSIVE, outcome.message());
+        } finally {
+            pushedIntent.set(null);
         }
     }
 

@@ -37,13 +37,16 @@ record LandingState(
         long fenceEpoch) {
     private static final int MAX_INTENT_SIZE = 1_000;
 
+    static boolean isPaused(QueueView queue, LandingIntent intent) {
+        return intent.getChanges().stream()
+                .map(queue::findPendingChange)
+                .anyMatch(change -> change != null && queue.isLandingPausedFor(change));
+    }
+
     static LandingState readState(QueueView queue, Function<ChangeId, Submission> submissionsById) {
         MainlineView mainline = queue.getMainline();
         LandingIntent intent = mainline.getIntent();
-        boolean paused = intent != null
-                && intent.getChanges().stream()
-                        .map(queue::findPendingChange)
-                        .anyMatch(change -> change != null && queue.isLandingPausedFor(change));
+        boolean paused = intent != null && isPaused(queue, intent);
         List<ChangeId> ids = intent != null
                 ? intent.getChanges()
                 : VerdictRules.findLandableChanges(queue, MAX_INTENT_SIZE).stream()

@@ -261,6 +261,10 @@ final class LandingFixture implements LandingQueue {
         return lander.runStep();
     }
 
+    void abandonPausedPush() throws IOException {
+        lander.abandonPausedPush();
+    }
+
     /** Runs the lander until it is idle. */
     void runLander() {
         assertThat(Stream.generate(this::runStep).limit(100).anyMatch(Lander.StepResult.WAIT_FOR_EVENT::equals))
