@@ -2,6 +2,7 @@ package io.mergeq.config.shell;
 
 import io.mergeq.config.shell.Statement.Pipeline;
 import io.mergeq.config.shell.Statement.Substitution;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -138,12 +139,33 @@ record AmbiguityCheck(String text, Functions functions, AbandonedJobs abandonedJ
                 if (context != Context.IGNORED && functions.needsErrexit(condition)) {
                     throw createError(condition.get(0).end(), "in a condition" + BLOCK_REMEDY);
                 }
+                checkPipeStatus(command, condition);
                 checkBlock(condition, context == Context.IGNORED ? context : Context.CONDITION);
             }
             Context bodyContext = command.kind() == Command.Kind.FUNCTION_DEFINITION ? Context.REQUIRED : context;
             command.bodies().forEach(body -> checkBlock(body, bodyContext));
             command.substitutions().forEach(substitution -> checkSubstitution(command, substitution, context));
             command.nestedScript().ifPresent(script -> checkNestedScript(command, script, context));
+        }
+    }
+
+    /** The rewritten search in a {@code condition} of {@code command} leaves only one status. */
+    private void checkPipeStatus(Command command, List<Statement> condition) {
+        List<Pipeline> pipelines = new ArrayList<>();
+        condition.forEach(statement -> pipelines.addAll(statement.pipelines()));
+        if (pipelines.stream().noneMatch(Pipeline::searchesCommandOutput)) {
+            return;
+        }
+        command.bodies().stream()
+                .flatMap(body -> body.stream().limit(1))
+                .forEach(statement -> pipelines.add(statement.pipelines().get(0)));
+        for (Pipeline pipeline : pipelines) {
+            if (pipeline.getLastCommand().bodies().isEmpty()
+                    && text.substring(pipeline.start(), pipeline.getEnd()).contains("PIPESTATUS")) {
+                throw createError(
+                        pipeline.getEnd(),
+                        "PIPESTATUS is not set after 'if COMMAND | grep'; write the output to a file and search that");
+            }
         }
     }
 

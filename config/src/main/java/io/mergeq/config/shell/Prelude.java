@@ -19,6 +19,17 @@ final class Prelude {
             };
             mergeq_accept_status() { local mq_status=$?; case $mq_status in "$1"|"${2-}"|"${3-}") ;; *) return "$mq_status";; esac; };
             mergeq_require_no_match() { while [ $# != 1 ]; do [ "$1" = 0 ] || return "$1"; shift; done; [ "$1" = 1 ]; };
+            mergeq_check_search() {
+              local mq_status=$? mq_element;
+              [[ ${!#} = 0 && -o pipefail ]] || return "$mq_status";
+              for mq_element; do
+                [ "$mq_element" = 0 ] || {
+                  echo "mergeq: a command failed before a search that matched; if that is expected, write { COMMAND || true; } | grep" >&2 || :;
+                  exit "$mq_element";
+                };
+              done;
+              return "$mq_status";
+            };
             mergeq_search() { "$@" || case $? in 2) mergeq_repeat_search "$@";; *) return;; esac; };
             mergeq_repeat_search() {
               local mq_text;

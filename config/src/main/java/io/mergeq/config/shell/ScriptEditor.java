@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Inserts calls of the {@link Prelude}'s functions into a script. It adds no line, so the line numbers in Bash's messages
@@ -18,6 +20,8 @@ final class ScriptEditor {
     /** A word whose expansion has no side effect. */
     private static final Pattern REPEATABLE_WORD = Pattern.compile("[-\\w.:${}\"'@*#%/]+");
 
+    private static final Pattern PIPEFAIL_OPTION = Pattern.compile("-[a-zA-Z]*+\\s++pipefail");
+
     private final Map<Integer, String> prefixesByOffset = new HashMap<>();
     private final Map<Integer, String> suffixesByOffset = new HashMap<>();
     private final String text;
@@ -25,6 +29,9 @@ final class ScriptEditor {
 
     /** A job that an earlier release accepted may have these. They are taken for servers. */
     private final AbandonedJobs abandonedJobs;
+
+    /** Whether the outermost script asks for that option itself. */
+    private final boolean setsPipefail;
 
     private int insertedLength;
     private int substitutionDepth;
@@ -39,7 +46,8 @@ final class ScriptEditor {
         static final Context DEFAULT = new Context(false, true, false);
     }
 
-    private ScriptEditor(String text, Functions functions, AbandonedJobs abandonedJobs) {
+    private ScriptEditor(String text, Functions functions, AbandonedJobs abandonedJobs, boolean setsPipefail) {
+        this.setsPipefail = setsPipefail;
         this.text = text;
         this.functions = functions;
         this.abandonedJobs = abandonedJobs;
@@ -47,7 +55,8 @@ final class ScriptEditor {
 
     static String editScript(
             String text, List<Statement> statements, Functions functions, AbandonedJobs abandonedJobs) {
-        ScriptEditor editor = new ScriptEditor(text, functions, abandonedJobs);
+        ScriptEditor editor = new ScriptEditor(
+                text, functions, abandonedJobs, PIPEFAIL_OPTION.matcher(text).find());
         editor.editBlock(statements, Context.DEFAULT);
         Statement last = statements.get(statements.size() - 1);
         // If it is the only statement, a command that ran nothing would pass.
@@ -86,7 +95,7 @@ final class ScriptEditor {
         }
         // This turns "a && b" into "a; mergeq_return $? && b". Leading predicates remain conditions.
         for (Pipeline pipeline : pipelines.subList(requiredIndex, pipelines.size() - 1)) {
-            wrapRange(pipeline.start(), pipeline.getEnd(), "", REPEAT_STATUS);
+            wrapRange(pipeline.start(), pipeline.getEnd(), "", formatRepetition(pipeline, context));
         }
         int end = statement.getLastPipeline().getEnd();
         if (requiredIndex > unhandledIndex) {
@@ -98,6 +107,17 @@ final class ScriptEditor {
         if (statement.isBackground()) {
             editJob(statement);
         }
+    }
+
+    /** Returns the text that repeats the status of {@code pipeline}, and each element of {@code PIPESTATUS}. */
+    private String formatRepetition(Pipeline pipeline, Context context) {
+        boolean isWrapped = context.isCondition ? pipeline.searchesCommandOutput() : pipeline.negated();
+        if (isWrapped || pipeline.commands().size() == 1 || !text.contains("PIPESTATUS")) {
+            return REPEAT_STATUS;
+        }
+        return IntStream.range(0, pipeline.commands().size())
+                .mapToObj(index -> "mergeq_return \"${PIPESTATUS[" + index + "]}\"")
+                .collect(Collectors.joining(" | ", pipeline.negated() ? "; ! " : "; ", ""));
     }
 
     /** Turns {@code p && a} into {@code if p; then : && a; fi}, where {@code p} are the leading conditions. */
@@ -151,11 +171,16 @@ final class ScriptEditor {
                 acceptStatus(command, "1");
             }
         }
-        if (context.isCondition && pipeline.searchesCommandOutput()) {
+        boolean isSearch = context.isCondition && pipeline.searchesCommandOutput();
+        if (isSearch && !setsPipefail) {
             // With pipefail, "if lint | grep -q error" would be false whenever lint reports an error.
             wrapRange(pipeline.start(), pipeline.getEnd(), " (set +o pipefail; ", ")");
         } else {
             editPipes(pipeline.commands());
+        }
+        if (isSearch && setsPipefail && context.reportsSubstitutions) {
+            // After a failure and a match, either branch may be the one that hides the failure.
+            wrapRange(pipeline.start(), pipeline.getEnd(), "{ ", "; mergeq_check_search \"${PIPESTATUS[@]}\"; }");
         }
         if (pipeline.negated() && !context.isCondition) {
             String check = last.isGrep() ? "; mergeq_require_no_match \"${PIPESTATUS[@]}\"" : REPEAT_STATUS;
@@ -213,7 +238,7 @@ final class ScriptEditor {
         if (script.startsShell() && (script.kind() != NestedScript.Kind.BASH || script.isPortable())) {
             return;
         }
-        ScriptEditor editor = new ScriptEditor(script.text(), functions, abandonedJobs);
+        ScriptEditor editor = new ScriptEditor(script.text(), functions, abandonedJobs, setsPipefail);
         editor.editBlock(script.statements(), script.kind() == NestedScript.Kind.EVAL ? context : Context.DEFAULT);
         script.shell().ifPresent(shell -> {
             editor.wrapRange(0, 0, "set -o posix; " + Prelude.TEXT, "");

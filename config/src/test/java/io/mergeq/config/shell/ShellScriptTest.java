@@ -69,6 +69,15 @@ class ShellScriptTest {
                 "test -z \"$(false)\"",
                 "while read -r line; do true; done < <(echo a; false)",
                 "if failing | grep -q 1; then exit 1; fi",
+                "set -o pipefail; if ! failing 2>&1 | grep -v warning; then exit 1; fi",
+                "set -euo pipefail; if failing | grep -q 1; then exit 1; else echo clean; fi",
+                "set -o pipefail; if failing | grep -q 1; then :; else exit 1; fi",
+                "set -o pipefail; until failing | grep -v warning; do exit 1; done",
+                "bash -o pipefail -c 'if ! sh -c \"echo a; false\" | grep a; then exit 1; fi'",
+                "set +o pipefail; failing | cat && exit ${PIPESTATUS[0]}",
+                "set +o pipefail; true | failing | cat && test ${PIPESTATUS[1]} = 0 && true",
+                "if ! failing | cat && test ${PIPESTATUS[1]} = 0; then exit 1; fi",
+                "failing | cat && echo ${PIPESTATUS[0]}; true",
                 "eval 'false && true; true'",
                 "eval \"! true; echo \\\"$PWD\\\"\"",
                 "bash -c 'false; true'",
@@ -172,6 +181,14 @@ class ShellScriptTest {
                 "test \"$(passing | head -1)\" = 1 && test `yes | head -1` = y",
                 "if passing | grep -q 1; then true; else false; fi",
                 "if failing | head -1; then false; fi",
+                "if failing | grep -q 1; then true; else false; fi",
+                "set -o pipefail; if passing | grep -q 1 && ! passing | grep absent; then true; else false; fi",
+                "set -o pipefail; if failing | grep -q absent; then false; fi",
+                "set -o pipefail; if ! { failing || true; } | grep -q 1; then false; fi",
+                "set -o pipefail; set +o pipefail; if ! failing | grep -q 1; then false; fi",
+                "set -o pipefail; if failing | grep -q 1; then false; fi || true",
+                "set +o pipefail; failing | cat && test \"${PIPESTATUS[*]}\" = '1 0'",
+                "if passing | grep -q 1; then passing | cat; exit ${PIPESTATUS[0]}; fi; false",
                 "set +e; failing | head -1; test \"${PIPESTATUS[*]}\" = '1 0'",
                 "cd / && value=1 && true\ntest $PWD$value = /1",
                 "command -v absent-program && false && false\ntrue",
@@ -300,6 +317,7 @@ class ShellScriptTest {
     @ParameterizedTest
     @CsvSource(delimiter = '@', quoteCharacter = '~', textBlock = """
             ! make test | grep -q FAIL @ write the output to a file
+            if make | grep -v x; then exit ${PIPESTATUS[0]}; fi @ PIPESTATUS is not set
             make test | grep -q FAIL && exit 1 @ write the output to a file
             for i in 1 2; do make test && break; done @ if COMMAND; then break; fi
             { make a; make b; } || exit 1 @ join its commands with '&&'
