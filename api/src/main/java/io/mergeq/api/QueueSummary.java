@@ -44,29 +44,6 @@ public record QueueSummary(
         problems = Objects.requireNonNullElse(problems, List.of());
     }
 
-    public QueueSummary withoutProblem(HealthProblem.Kind kind) {
-        return new QueueSummary(
-                timeMs,
-                pendingCount,
-                landedCount,
-                failedCount,
-                cancelledCount,
-                budget,
-                effectiveBudget,
-                controlVersion,
-                runningBuildCount,
-                cancellingBuildCount,
-                workerCount,
-                quarantinedWorkerCount,
-                workerSlotCount,
-                usableSlotCount,
-                landingPause,
-                mainline,
-                outage,
-                problems.stream().filter(problem -> problem.kind() != kind).toList(),
-                eventCursor);
-    }
-
     /** An operator's request that nothing lands, except urgent changes and their stack ancestors if {@code allowUrgent}. */
     public record Pause(String actor, String reason, long pausedAtMs, boolean allowUrgent) {}
 }

@@ -125,7 +125,6 @@ final class HttpTransport {
         connection.setInstanceFollowRedirects(false);
         connection.setRequestMethod(request.method());
         connection.setRequestProperty("Authorization", "Bearer " + token);
-        connection.setRequestProperty("User-Agent", "mergeq");
         return connection;
     }
 

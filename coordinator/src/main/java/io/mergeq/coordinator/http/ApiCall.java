@@ -66,11 +66,6 @@ final class ApiCall {
         return Objects.requireNonNull(user).role() == Role.ADMINISTRATOR;
     }
 
-    /** Returns whether the caller can be the client of a release before 0.5, which sends the default agent of the JDK. */
-    boolean isOldClient() {
-        return Objects.toString(context.userAgent(), "").startsWith("Java/");
-    }
-
     <T> T readBody(Class<T> type) {
         return bodyReader.readBody(context, type);
     }

@@ -65,8 +65,7 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
                                 ErrorCode.PERMISSION_DENIED,
                                 "controls require the role administrator, which user " + call.getUserName() + " lacks");
                     }
-                    return QueueRoutes.createAdapter(call)
-                            .apply(applyControl(parser.apply(call), call.findLongParameter("control_version")));
+                    return applyControl(parser.apply(call), call.findLongParameter("control_version"));
                 },
                 "control_version");
     }

@@ -2,7 +2,6 @@ package io.mergeq.coordinator.http;
 
 import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.FaultStatus;
-import io.mergeq.api.HealthProblem;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.config.Labels;
@@ -18,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** Summarizes the queue and the cluster. */
@@ -27,15 +25,8 @@ record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monito
     void registerRoutes(ApiRouter router) {
         // Only the state thread has the event cursor that belongs to a state.
         Supplier<CompletableFuture<QueueSummary>> summary = reads.shareRead("queue", this::readSummary);
-        router.addRead("/v1/queue", call -> summary.get().thenApply(createAdapter(call)));
+        router.addRead("/v1/queue", call -> summary.get());
         router.addRead("/v1/cluster", call -> readClusterStatus());
-    }
-
-    /** An old client refuses the whole summary if it does not know the kind of a problem. */
-    static UnaryOperator<QueueSummary> createAdapter(ApiCall call) {
-        return call.isOldClient()
-                ? summary -> summary.withoutProblem(HealthProblem.Kind.CREDENTIALS_FILE_INVALID)
-                : UnaryOperator.identity();
     }
 
     QueueSummary readSummary() {

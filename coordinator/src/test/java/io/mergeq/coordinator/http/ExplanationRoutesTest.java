@@ -6,7 +6,6 @@ import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.ChangeExplanation.WaitReason;
 import io.mergeq.api.ChangeState;
-import io.mergeq.api.ControlEndpoint;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.HealthProblem;
 import io.mergeq.coordinator.BuildRequestLimit;
@@ -29,10 +28,6 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.Submission;
-import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -213,28 +208,6 @@ class ExplanationRoutesTest {
 
         openSession();
         assertThat(explainChange("a").waitReason()).isEqualTo(WaitReason.PLANNING);
-    }
-
-    @Test
-    void omitsAProblemOnlyForClientsThatCannotDecodeItsKind() throws IOException, InterruptedException {
-        server.health.addCheck(HealthProblem.Kind.CI_UNAVAILABLE, () -> Optional.of("down"));
-        server.health.addCheck(HealthProblem.Kind.CREDENTIALS_FILE_INVALID, () -> Optional.of("invalid"));
-        server.health.runChecks();
-
-        assertThat(server.client.getQueueSummary().problems()).hasSize(2);
-        assertThat(server.sendGet("/v1/queue").body()).contains("credentials_file_invalid");
-        for (HttpRequest.Builder request : List.of(
-                server.createBuilder("/v1/queue", "alice"),
-                server.createBuilder(ControlEndpoint.PAUSE.path, "admin")
-                        .POST(HttpRequest.BodyPublishers.ofString("{\"reason\": \"test\"}")))) {
-            assertThat(HttpClient.newHttpClient()
-                            .send(
-                                    request.header("User-Agent", "Java/17.0.9").build(),
-                                    HttpResponse.BodyHandlers.ofString())
-                            .body())
-                    .contains("ci_unavailable")
-                    .doesNotContain("credentials_file_invalid");
-        }
     }
 
     @Test
