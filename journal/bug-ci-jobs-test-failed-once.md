@@ -15,5 +15,3 @@ The test counted any two lines as two started jobs, and released the builds befo
 
 **The test was wrong.** No build was lost or ran twice, the session survived, and the budget held. A planner may preempt a hedge at any time; why only the new leader did was not examined.
 The changed test has the same assertions, and waits for two builds that run at once.
-
-By reading, the test could also fail on a stall of 3 s between two builds, because its jobs then reached their `--idle-timeout`. That is now 15 s, above the suspicion timeout, with the same assertions.

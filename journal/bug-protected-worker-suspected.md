@@ -9,12 +9,7 @@ The test divides the suspicion timeout by 10, to 1 s, but not the worker's heart
 
 Both are correct suspicions of a silent worker. With the default of 10 s, neither causes one.
 
-A successor that only counted the resets of the protected worker's link could not fail for a stall, but a second reader, a model, found it weaker.
-"Never suspected" is a bound in real time, which no test can require of a busy machine. The assertion stays, with the same schedule, seed and timings, and runs with `-Dmergeq.idleMachine=true`.
-CI instead checks each step that leads to it, without a clock:
+A successor that only counted the resets of the protected worker's link could not fail for a stall, but a second reader, a model, found it weaker. So the test keeps its assertion, schedule, seed and timings, and also
+requires that this link is reset in each fault, while the other worker's never is. It can still fail if a process stalls for 1 s.
 
-| Step | Test |
-| --- | --- |
-| No fault targets the worker. Its link is reset repeatedly in each coordinator's fault, and another worker's never | `FaultScheduleIT.protectedWorkerIsNeitherTargetedNorSuspected` |
-| A reset closes the connection to a silent coordinator | `LinkProxyTest` |
-| Within 50 ms of virtual time, the worker sends a heartbeat to another coordinator | `WorkerTest.workerSendsAHeartbeatToAnotherCoordinatorRightAfterAReset` |
+**Test.** `FaultScheduleIT.protectedWorkerIsNeitherTargetedNorSuspected`.

@@ -175,8 +175,7 @@ class CiJobsIT {
                 "job",
                 "--config",
                 jobConfigFile,
-                // A shorter timeout would end a job in a stall that the cluster's own timeouts tolerate.
-                "--idle-timeout=15s",
+                "--idle-timeout=3s",
                 "--url=https://ci.example.com/" + name);
     }
 

@@ -97,20 +97,15 @@ public final class FaultSchedule {
      * takes 2 s to leave a silent coordinator, so a shorter suspicion timeout would cancel its builds.
      */
     private void awaitEndOfFault(LocalNode target, long durationMs) throws IOException, InterruptedException {
+        ProxyNetwork network = cluster.getNetwork();
         long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(durationMs);
-        resetProtectedLink(target);
         do {
+            network.resetConnections(protectedWorkerName.get().stream()
+                    .map(worker -> network.getLink(worker, target.name()))
+                    .toList());
             TimeUnit.NANOSECONDS.sleep(
                     Math.min(TimeUnit.MILLISECONDS.toNanos(RESET_INTERVAL_MS), deadlineNs - System.nanoTime()));
-            resetProtectedLink(target);
         } while (System.nanoTime() - deadlineNs < 0);
-    }
-
-    private void resetProtectedLink(LocalNode target) throws IOException {
-        ProxyNetwork network = cluster.getNetwork();
-        network.resetConnections(protectedWorkerName.get().stream()
-                .map(worker -> network.getLink(worker, target.name()))
-                .toList());
     }
 
     /** Most faults end around the suspicion timeout. A quarter of those that stop renewals end around the lease's expiry. */

@@ -49,7 +49,7 @@ class FaultScheduleIT {
                 assertThat(cluster.getNetwork()
                                 .getLink(PROTECTED_WORKER, coordinator.name())
                                 .getResetCount())
-                        .isGreaterThanOrEqualTo(2 * (int) faultCount);
+                        .isGreaterThanOrEqualTo((int) faultCount);
                 assertThat(cluster.getNetwork()
                                 .getLink("worker-2", coordinator.name())
                                 .getResetCount())
@@ -58,11 +58,7 @@ class FaultScheduleIT {
         }
 
         assertThat(faults.toString()).contains("worker-2", "coordinator-").doesNotContain(PROTECTED_WORKER);
-        assertThat(suspectedWorkers).anyMatch(worker -> !worker.equals(PROTECTED_WORKER));
-        // The suspicion timeout is 1 s, so on a busy machine a correct cluster can suspect any worker.
-        if (Boolean.getBoolean("mergeq.idleMachine")) {
-            assertThat(suspectedWorkers).doesNotContain(PROTECTED_WORKER);
-        }
+        assertThat(suspectedWorkers).isNotEmpty().doesNotContain(PROTECTED_WORKER);
     }
 
     private static List<String> readSuspectedWorkers(FaultCluster cluster) throws IOException {

@@ -28,7 +28,6 @@ final class WorkerFixture implements CoordinatorTransport {
     final List<Integer> connectedIndexes = new ArrayList<>();
     private final Worker worker;
     private Consumer<CoordinatorMessage> receiver;
-    private Runnable closeHandler;
     private int sessionCount;
 
     WorkerFixture(ActivityRecorder recorder) {
@@ -66,7 +65,6 @@ final class WorkerFixture implements CoordinatorTransport {
     public Connection openConnection(int coordinatorIndex, Consumer<CoordinatorMessage> onMessage, Runnable onClosed) {
         connectedIndexes.add(coordinatorIndex);
         receiver = onMessage;
-        closeHandler = onClosed;
         return new Connection() {
             @Override
             public void sendMessage(WorkerMessage message) {
@@ -76,10 +74,6 @@ final class WorkerFixture implements CoordinatorTransport {
             @Override
             public void close() {}
         };
-    }
-
-    void resetConnection() {
-        closeHandler.run();
     }
 
     void deliverMessage(CoordinatorMessage message) {

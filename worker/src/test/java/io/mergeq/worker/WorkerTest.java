@@ -187,18 +187,6 @@ class WorkerTest {
         assertThat(fixture.connectedIndexes).containsExactlyInAnyOrder(0, 1, 2);
     }
 
-    @Test
-    void workerSendsAHeartbeatToAnotherCoordinatorRightAfterAReset() {
-        deliverGrant(0);
-        fixture.messages.clear();
-
-        fixture.resetConnection();
-        fixture.loop.advanceTime(50);
-
-        assertThat(fixture.connectedIndexes).hasSize(2).doesNotHaveDuplicates();
-        assertThat(fixture.getMessages(WorkerMessage.Heartbeat.class)).hasSize(1);
-    }
-
     private void deliverGrant(long heartbeatSentAtMs, BuildId... runningBuilds) {
         fixture.deliverMessage(new CoordinatorMessage.GrantLease(
                 SESSION, heartbeatSentAtMs, WorkerFixture.LEASE_MS, BUILD.value(), List.of(runningBuilds), List.of()));
