@@ -13,3 +13,5 @@ A successor that only counted the resets of the protected worker's link could no
 requires that this link is reset in each fault, while the other worker's never is. It can still fail if a process stalls for 1 s.
 
 **Test.** `FaultScheduleIT.protectedWorkerIsNeitherTargetedNorSuspected`.
+
+A second successor asserted "never suspected" only on request, and checked its steps without a clock. It was undone, together with a longer `--idle-timeout` in `CiJobsIT`, because CI would have checked less.
