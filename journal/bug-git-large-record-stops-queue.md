@@ -3,7 +3,7 @@
 A model, as second reader, suspected it. The [record of a force-push](bug-git-removed-direct-push-lands-again.md) was one message with up to 10,000 commits, and the queue does not follow the move until the remote accepts it.
 
 **Fix.** A refused record is pushed again as a chain of commits, each with a tenth of the entries, down to one. One entry is about as long as the trailers of its landing, which the hook has accepted.
-The messages of the removed commits are also read 50 at a time, not all at once.
+The messages of the removed commits are also read in pages, not all at once.
 
 **Cost.** While the remote refuses every push, each attempt makes up to five.
 

@@ -11,7 +11,7 @@ public sealed class GitException extends IOException permits OutputLimitExceptio
     }
 
     /** Restores the interrupt status of the current thread. */
-    static GitException forInterrupt() {
+    public static GitException forInterrupt() {
         Thread.currentThread().interrupt();
         return new GitException("git was interrupted");
     }

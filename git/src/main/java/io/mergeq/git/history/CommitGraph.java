@@ -1,5 +1,8 @@
 package io.mergeq.git.history;
 
+import java.util.Collections;
+import com.google.common.collect.Interners;
+import com.google.common.collect.Interner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.mergeq.core.queue.ChangeId;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The commits of some branches and of the mainline, from a common ancestor of all their fork points. Immutable. */
 public final class CommitGraph {
-    private static final int COMMIT_FIELD_COUNT = 5;
+    private static final List<String> COMMIT_FIELDS = List.of("%H", "%P", "%an <%ae> %at", "%cn <%ce>", "%B");
     private static final Splitter ID_SPLITTER = Splitter.on(' ').omitEmptyStrings();
     private static final Pattern NAMED_REVERT = Pattern.compile("This reverts commit ([0-9a-f]{40})");
 
@@ -52,19 +55,9 @@ public final class CommitGraph {
             List<String> parents,
             String author,
             String committer,
-            String message,
             @Nullable ChangeId change,
             List<String> listedCommits,
-            List<String> namedReverts) {
-        /** A cherry-pick, a rebase and a landing keep the author, the time and the subject of {@code original}. */
-        boolean isCopyOf(Commit original) {
-            return author.equals(original.author)
-                    && original.message
-                            .lines()
-                            .limit(1)
-                            .anyMatch(subject -> message.lines().anyMatch(subject::equals));
-        }
-    }
+            List<String> namedReverts) {}
 
     /** An immutable set of the graph's commits. It iterates over parents first. */
     public final class CommitSet implements Iterable<Commit> {
@@ -169,38 +162,51 @@ public final class CommitGraph {
     }
 
     /** Reads what {@code mainline} and {@code tips} reach. The oldest commit may have only its id. */
-    public static CommitGraph readGraph(Git git, String mainline, Collection<String> tips) throws GitException {
+    public static CommitGraph readGraph(Git git, String mainline, Collection<String> tips, GraphBudget.Reservation reservation) throws GitException {
         List<Commit> commits = new ArrayList<>();
         List<String> revisions = new ArrayList<>(tips);
         revisions.add(mainline);
-        findForkPoint(git, mainline, tips).ifPresent(id -> {
-            commits.add(new Commit(id, List.of(), "", "", "", null, List.of(), List.of()));
+        findForkPoint(git, mainline, tips, reservation).ifPresent(id -> {
+            commits.add(new Commit(id, List.of(), "", "", null, List.of(), List.of()));
             revisions.add("^" + id);
         });
-        List<String> fields = git.runWithInput(
-                        String.join("\n", revisions) + "\n",
-                        "log",
-                        "-z",
-                        "--topo-order",
-                        "--reverse",
-                        "--format=%H%x00%P%x00%an <%ae> %at%x00%cn <%ce>%x00%B",
-                        "--stdin")
-                .splitFields();
-        Lists.partition(fields, COMMIT_FIELD_COUNT).forEach(row -> commits.add(parseCommit(row)));
+        Interner<String> strings = Interners.newStrongInterner();
+        new CommitReader(git)
+                .readCommits(
+                        listCommits(git, revisions, reservation),
+                        COMMIT_FIELDS,
+                        row -> commits.add(parseCommit(row, strings)));
         return new CommitGraph(commits);
     }
 
-    /** Returns a common ancestor of the mainline commits at which {@code tips} left or merged the mainline, if there is one. */
-    private static Optional<String> findForkPoint(Git git, String mainline, Collection<String> tips)
+    /** Returns the lines of {@code git rev-list} for {@code revisions}, parents first, once {@code reservation} covers them. */
+    private static Iterable<String> listCommits(
+            Git git, List<String> revisions, GraphBudget.Reservation reservation, String... options)
             throws GitException {
-        String input = String.join("\n", tips) + "\n^" + mainline + "\n";
+        String input = String.join("\n", revisions) + "\n";
+        List<String> arguments = Lists.newArrayList("rev-list", "--topo-order", "--reverse", "--stdin");
+        Collections.addAll(arguments, options);
+        int freeCount = reservation.getFreeCommitCount();
+        List<String> limitedArguments = new ArrayList<>(arguments);
+        limitedArguments.add("--max-count=" + (freeCount + 1));
+        String output = git.runUnchecked(input, limitedArguments).requireSuccess().output();
+        if (output.lines().count() > freeCount) {
+            reservation.reserveCommits(Integer.parseInt(
+                    git.runWithInput(input, "rev-list", "--count", "--stdin").getFirstLine()));
+            output = git.runUnchecked(input, arguments).requireSuccess().output();
+        }
+        return CommitReader.splitIds(output);
+    }
+
+    /** Returns a common ancestor of the mainline commits at which {@code tips} left or merged the mainline, if there is one. */
+    private static Optional<String> findForkPoint(Git git, String mainline, Collection<String> tips, GraphBudget.Reservation reservation)
+            throws GitException {
+        List<String> revisions = new ArrayList<>(tips);
+        revisions.add("^" + mainline);
         Map<String, Boolean> reachesMainlineById = new HashMap<>();
         Set<String> boundary = new LinkedHashSet<>();
         List<String> roots = new ArrayList<>();
-        for (String line : git.runWithInput(input, "rev-list", "--parents", "--topo-order", "--reverse", "--stdin")
-                .output()
-                .lines()
-                .toList()) {
+        for (String line : listCommits(git, revisions, reservation, "--parents")) {
             List<String> ids = ID_SPLITTER.splitToList(line);
             List<String> parents = ids.subList(1, ids.size());
             parents.stream().filter(id -> !reachesMainlineById.containsKey(id)).forEachOrdered(boundary::add);
@@ -251,16 +257,15 @@ public final class CommitGraph {
         return git.runUnchecked("", arguments).requireSuccess().output().lines().map(ID_SPLITTER::splitToList);
     }
 
-    private static Commit parseCommit(List<String> row) {
+    private static Commit parseCommit(List<String> row, Interner<String> strings) {
         String message = row.get(4);
         return new Commit(
-                row.get(0),
-                ID_SPLITTER.splitToList(row.get(1)),
+                strings.intern(row.get(0)),
+                List.copyOf(Lists.transform(ID_SPLITTER.splitToList(row.get(1)), strings::intern)),
                 row.get(2),
-                row.get(3),
-                message,
+                strings.intern(row.get(3)),
                 SquashedMessage.findChangeId(message),
-                SquashedMessage.findListedCommits(message),
+                List.copyOf(SquashedMessage.findListedCommits(message)),
                 NAMED_REVERT
                         .matcher(message)
                         .results()

@@ -82,10 +82,10 @@ public final class LandedCommits {
     }
 
     /** Reads the history of {@code tips} and of {@code mainlineCommit}. {@code history} serves landings that list no commits. */
-    public LandedCommits(Mirror mirror, String mainlineCommit, Collection<String> tips, ChangeLookup history)
+    public LandedCommits(Mirror mirror, String mainlineCommit, Collection<String> tips, ChangeLookup history, GraphBudget.Reservation reservation)
             throws GitException {
         this.mirror = mirror;
-        this.graph = CommitGraph.readGraph(mirror.getGit(), mainlineCommit, tips);
+        this.graph = CommitGraph.readGraph(mirror.getGit(), mainlineCommit, tips, reservation);
         this.mainline = graph.findAncestors(mainlineCommit);
         this.history = history;
         this.reverts = new RevertFinder(mirror, graph);

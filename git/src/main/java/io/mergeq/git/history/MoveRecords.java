@@ -30,8 +30,6 @@ public record MoveRecords(Mirror mirror) {
     /** A record has the newest commits of its move. */
     private static final int MAX_COMMIT_COUNT = 10_000;
 
-    private static final int MESSAGES_PER_READ = 50;
-
     /** A hook may limit the size of a message, so a refused record is pushed again with this many times fewer entries per commit. */
     private static final int SPLIT_FACTOR = 10;
 
@@ -44,18 +42,11 @@ public record MoveRecords(Mirror mirror) {
     public void recordRemovedCommits(String oldCommit, String tip) throws GitException {
         List<String> entries = new ArrayList<>();
         if (mirror.tryFetchCommits(List.of(oldCommit))) {
-            for (List<String> commits : Lists.partition(listCommits(tip + ".." + oldCommit), MESSAGES_PER_READ)) {
-                List<String> fields = mirror.getGit()
-                        .runWithInput(
-                                String.join("\n", commits) + "\n",
-                                "log",
-                                "-z",
-                                "--no-walk=unsorted",
-                                "--format=%H%x00%B",
-                                "--stdin")
-                        .splitFields();
-                Lists.partition(fields, 2).forEach(row -> entries.add(formatEntry(row.get(0), row.get(1))));
-            }
+            new CommitReader(mirror.getGit())
+                    .readCommits(
+                            listCommits(tip + ".." + oldCommit),
+                            List.of("%H", "%B"),
+                            row -> entries.add(formatEntry(row.get(0), row.get(1))));
         } else {
             entries.add(oldCommit);
         }

@@ -1,5 +1,6 @@
 package io.mergeq.git.history;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.CommitWriter;
@@ -46,7 +47,7 @@ record ReapplicationFinder(Mirror mirror) {
             throws GitException {
         List<Commit> results = new ArrayList<>();
         for (Commit candidate : candidates.values()) {
-            if (Stream.concat(Stream.of(landing), listedCommits.stream()).anyMatch(candidate::isCopyOf)) {
+            if (isCopy(candidate, Iterables.concat(List.of(landing), listedCommits))) {
                 results.add(candidate);
             }
         }
@@ -69,5 +70,23 @@ record ReapplicationFinder(Mirror mirror) {
             }
         }
         return results;
+    }
+
+    /** A cherry-pick, a rebase and a landing keep the author, the time and the subject of one of {@code originals}. */
+    private boolean isCopy(Commit commit, Iterable<Commit> originals) throws GitException {
+        for (Commit original : originals) {
+            if (commit.author().equals(original.author())
+                    && readMessage(original).limit(1).anyMatch(readMessage(commit).toList()::contains)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Stream<String> readMessage(Commit commit) throws GitException {
+        return mirror.getGit()
+                .runCommand("log", "-1", "--pretty=format:%B", commit.id())
+                .output()
+                .lines();
     }
 }

@@ -1,5 +1,7 @@
 package io.mergeq.git.landing;
 
+import io.mergeq.git.history.UnclearContentException;
+import io.mergeq.git.history.GraphBudget;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.mergeq.core.queue.ChangeId;
@@ -27,6 +29,9 @@ import java.util.stream.Stream;
 /** Creates the commits of a landing, and checks that each holds the own diff of its change and nothing else. */
 record LandingCommits(Mirror mirror, LandedCommits.ChangeLookup history, CommitOptions options) {
     private static final int MAX_ANCESTOR_DEPTH = 100;
+
+    /** The mainline grows while a change is pending. */
+    private static final int MAX_GRAPH_SIZE = GraphBudget.MAX_SUBMITTED_COMMIT_COUNT + 100_000;
 
     /** Creates one commit on {@code tip} for each of {@code changes}, up to the first that cannot land. */
     ApplyResult createCommits(String tip, List<Submission> changes, long commitTimeS) throws GitException {
@@ -73,7 +78,13 @@ record LandingCommits(Mirror mirror, LandedCommits.ChangeLookup history, CommitO
             return Set.of();
         }
         Map<ChangeId, AcceptedBranch> undecidedById = Maps.uniqueIndex(undecided, AcceptedBranch::getId);
-        OwnDiffCheck check = createCheck(tip, changes, undecided, tip);
+        OwnDiffCheck check;
+        try {
+            check = createCheck(tip, changes, undecided, tip);
+        } catch (UnclearContentException e) {
+            // The force-push has rewritten more commits than a graph may have.
+            return Set.copyOf(Lists.transform(changes, AcceptedBranch::getId));
+        }
         Set<ChangeId> invalidIds = new HashSet<>();
         for (AcceptedBranch change : changes) {
             List<String> pendingCommits = Stream.iterate(
@@ -95,7 +106,7 @@ record LandingCommits(Mirror mirror, LandedCommits.ChangeLookup history, CommitO
             throws GitException {
         List<String> tips = new ArrayList<>(listCommits(changes));
         tips.add(lastCommit);
-        LandedCommits landed = new LandedCommits(mirror, tip, tips, history);
+        LandedCommits landed = new LandedCommits(mirror, tip, tips, history, new GraphBudget(MAX_GRAPH_SIZE).createReservation());
         undecided.forEach(change -> addLandedAncestors(landed, change));
         return new OwnDiffCheck(mirror, landed, options.mergesCommits());
     }

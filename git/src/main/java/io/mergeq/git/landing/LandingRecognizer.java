@@ -1,5 +1,6 @@
 package io.mergeq.git.landing;
 
+import io.mergeq.git.history.CommitReader;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
@@ -27,11 +28,6 @@ import java.util.Set;
 
 /** Finds the undecided changes that are on the mainline: those that were pushed directly, or landed after a backup. */
 record LandingRecognizer(Mirror mirror) {
-    private static final int COMMIT_FIELD_COUNT = 3;
-
-    /** Bounds the messages in memory. */
-    private static final int PAGE_SIZE = 10_000;
-
     /**
      * Returns the elements of {@code changes} that a commit in {@code range} has landed or reaches, oldest first. {@code range} ends
      * with the mainline's tip.
@@ -45,20 +41,19 @@ record LandingRecognizer(Mirror mirror) {
         Map<String, List<String>> parentsById = new LinkedHashMap<>();
         Map<String, String> directCommitParents = new LinkedHashMap<>();
         Map<ChangeId, String> landings = new HashMap<>();
-        for (int offset = 0; offset == parentsById.size(); offset += PAGE_SIZE) {
-            for (List<String> row : readCommits(range, offset)) {
-                List<String> parents = Splitter.on(' ').omitEmptyStrings().splitToList(row.get(1));
-                parentsById.put(row.get(0), parents);
-                ChangeId id = SquashedMessage.findChangeId(row.get(2));
-                if (id == null && parents.size() == 1) {
-                    directCommitParents.put(row.get(0), parents.get(0));
-                }
-                AcceptedBranch change = changesById.get(id);
-                if (change != null && !parents.isEmpty() && isLanding(row.get(0), parents.get(0), row.get(2), change)) {
-                    landings.put(change.getId(), row.get(0));
-                }
+        String ids = mirror.getGit().runCommand("rev-list", "--topo-order", range).output();
+        new CommitReader(mirror.getGit()).readCommits(CommitReader.splitIds(ids), List.of("%H", "%P", "%B"), row -> {
+            List<String> parents = Splitter.on(' ').omitEmptyStrings().splitToList(row.get(1));
+            parentsById.put(row.get(0), parents);
+            ChangeId id = SquashedMessage.findChangeId(row.get(2));
+            if (id == null && parents.size() == 1) {
+                directCommitParents.put(row.get(0), parents.get(0));
             }
-        }
+            AcceptedBranch change = changesById.get(id);
+            if (change != null && !parents.isEmpty() && isLanding(row.get(0), parents.get(0), row.get(2), change)) {
+                landings.put(change.getId(), row.get(0));
+            }
+        });
         List<String> commits = Lists.reverse(List.copyOf(parentsById.keySet()));
         Map<String, String> mergesById = findFirstParentMerges(parentsById);
         if (!directCommitParents.isEmpty()) {
@@ -107,21 +102,6 @@ record LandingRecognizer(Mirror mirror) {
             }
             earlierCommits.add(commit);
         }
-    }
-
-    private List<List<String>> readCommits(String range, int offset) throws GitException {
-        return Lists.partition(
-                mirror.getGit()
-                        .runCommand(
-                                "log",
-                                "-z",
-                                "--topo-order",
-                                "--skip=" + offset,
-                                "--max-count=" + PAGE_SIZE,
-                                "--format=%H%x00%P%x00%B",
-                                range)
-                        .splitFields(),
-                COMMIT_FIELD_COUNT);
     }
 
     /** Maps each commit to the oldest first-parent commit that reaches it. The first key of {@code parentsById} is the tip. */

@@ -1,5 +1,7 @@
 package io.mergeq.git.submission;
 
+import io.mergeq.git.history.CommitReader;
+import io.mergeq.git.history.GraphBudget;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Rejection;
@@ -47,6 +49,8 @@ public final class BranchSubmitter {
     private final BranchCommitter committer;
     private final RequestAnswers answers;
 
+    private final GraphBudget graphBudget = new GraphBudget(GraphBudget.MAX_SUBMITTED_COMMIT_COUNT);
+
     private volatile boolean mirrorCloned;
 
     public BranchSubmitter(
@@ -66,7 +70,7 @@ public final class BranchSubmitter {
         this.answers = new RequestAnswers(queue, pending, fetcher);
         this.reader = new BranchReader(mirror.getGit());
         this.analyzer = new BranchAnalyzer(mirror, queue, targets);
-        this.mainlineIds = new MainlineChangeIds(mirror.getGit(), MainlineChangeIds.DEFAULT_PAGE_SIZE);
+        this.mainlineIds = new MainlineChangeIds(mirror.getGit(), CommitReader.DEFAULT_PAGE_SIZE);
         this.atomicPushes = new AtomicPushCheck(mirror);
         this.commitOptions = commitOptions;
         this.maxTargetCount = maxTargetCount;
@@ -83,7 +87,7 @@ public final class BranchSubmitter {
     public void warmUpCaches(String mainlineCommit) throws IOException {
         mainlineIds.advanceTip(mainlineCommit);
         FetchedBranch branch = reader.readBranch("HEAD", new BranchFetcher.Tips(mainlineCommit, mainlineCommit));
-        LandedChanges landed = new LandedChanges(mirror, queue, commitOptions, updateIndex(), branch);
+        LandedChanges landed = new LandedChanges(mirror, queue, commitOptions, updateIndex(), branch, graphBudget.createReservation());
         BranchStack stack = BranchStack.computeStack(branch, null, List.of(), landed, RulesVersion.LATEST);
         targets.analyzeDiff(mainlineCommit, mainlineCommit).computeImpact(Map.of(), maxTargetCount);
         analyzer.analyzeBranch(new BranchRequest(ChangeId.MAINLINE, "HEAD", "", false), branch, stack, landed, 0)
@@ -117,8 +121,8 @@ public final class BranchSubmitter {
             if (result.isPresent()) {
                 return result.get();
             }
-            try {
-                result = analyzeAndCommit(request, state, fetchedCommit)
+            try (GraphBudget.Reservation reservation = graphBudget.createReservation()) {
+                result = analyzeAndCommit(request, state, fetchedCommit, reservation)
                         .flatMap(answer -> answers.confirmAnswer(request, fetchedCommit.get(), answer, state));
             } catch (UnclearContentException e) {
                 throw new InvalidBranchException(request.ref(), String.valueOf(e.getMessage()));
@@ -153,7 +157,7 @@ public final class BranchSubmitter {
 
     /** Returns empty if the analysis must be repeated. The fetch follows the read of {@code state}, so it is no older. */
     private Optional<SubmissionResult> analyzeAndCommit(
-            BranchRequest request, SubmissionLog.Read state, AtomicReference<@Nullable String> fetchedCommit)
+            BranchRequest request, SubmissionLog.Read state, AtomicReference<@Nullable String> fetchedCommit, GraphBudget.Reservation reservation)
             throws IOException {
         String queueMainline = requireMainline(state);
         if (!mirrorCloned) {
@@ -171,7 +175,7 @@ public final class BranchSubmitter {
             return Optional.of(RequestAnswers.rejectContent("branch " + request.ref() + " is at "
                     + branch.tip().id() + ", not at expected_commit " + request.expectedCommit()));
         }
-        LandedChanges landed = readLandedChanges(state, branch);
+        LandedChanges landed = readLandedChanges(state, branch, reservation);
         BranchStack stack = BranchStack.computeStack(
                 branch,
                 request.findBaseChangeId(),
@@ -216,7 +220,7 @@ public final class BranchSubmitter {
      * First records a direct push that the lander has not seen. Builds start from the queue's mainline and would fail a branch that
      * needs the push, and the analysis reads the records of the move.
      */
-    private LandedChanges readLandedChanges(SubmissionLog.Read state, FetchedBranch branch) throws IOException {
+    private LandedChanges readLandedChanges(SubmissionLog.Read state, FetchedBranch branch, GraphBudget.Reservation reservation) throws IOException {
         String queueMainline = requireMainline(state);
         String fetchedMainline = branch.mainlineCommit();
         boolean isRecorded = fetchedMainline.equals(queueMainline)
@@ -225,7 +229,7 @@ public final class BranchSubmitter {
             queue.recordMainline();
             isRecorded |= !queueMainline.equals(updateIndex().mainlineCommit());
         }
-        LandedChanges landed = new LandedChanges(mirror, queue, commitOptions, state, branch);
+        LandedChanges landed = new LandedChanges(mirror, queue, commitOptions, state, branch, reservation);
         if (!isRecorded && landed.dependsOnUnrecordedCommit()) {
             throw new IOException("the queue has not recorded the mainline's commit " + fetchedMainline + " yet");
         }

@@ -1,5 +1,6 @@
 package io.mergeq.git.submission;
 
+import io.mergeq.git.history.GraphBudget;
 import com.google.common.collect.Lists;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.mainline.LandingIntent;
@@ -47,7 +48,7 @@ final class LandedChanges {
 
     /** Reads the fetched mainline. {@code state} was read before the fetch of {@code branch}. */
     LandedChanges(
-            Mirror mirror, SubmissionQueue queue, CommitOptions options, SubmissionLog.Read state, FetchedBranch branch)
+            Mirror mirror, SubmissionQueue queue, CommitOptions options, SubmissionLog.Read state, FetchedBranch branch, GraphBudget.Reservation reservation)
             throws GitException {
         this.mirror = mirror;
         this.queue = queue;
@@ -56,7 +57,7 @@ final class LandedChanges {
         this.queueMainline = mainlineBeforeFetch;
         this.removedLandings = new RemovedLandings(mirror, queue, options, state, branch);
         String head = branch.tip().id();
-        landedCommits = new LandedCommits(mirror, fetchedMainline, List.of(head), queue::findFinalChange);
+        landedCommits = new LandedCommits(mirror, fetchedMainline, List.of(head), queue::findFinalChange, reservation);
         commits = landedCommits.classifyCommits(head, fetchedMainline, List.of());
         if (!commits.unlanded().isEmpty()) {
             findForgottenLandings(state);

@@ -1,5 +1,7 @@
 package io.mergeq.git.submission;
 
+import java.util.Optional;
+import io.mergeq.git.history.CommitReader;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.BloomFilter;
@@ -22,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * queue has no record. Thread-safe; each call reads only the commits that the previous one did not reach.
  */
 final class MainlineChangeIds {
-    /** Bounds the messages in memory. */
-    static final int DEFAULT_PAGE_SIZE = 10_000;
-
     /** The filter takes 3.6 MB. With more ids, more submissions need a search of the history. */
     private static final int EXPECTED_ID_COUNT = 2_000_000;
 
@@ -70,14 +69,10 @@ final class MainlineChangeIds {
                 List.of("rev-list", "--fixed-strings", "--grep=" + SquashedMessage.CHANGE_ID_PREFIX + idPrefix));
         arguments.addAll(range);
         String commits = git.runUnchecked("", arguments).requireSuccess().output();
-        for (List<String> page :
-                Iterables.partition(Splitter.on('\n').omitEmptyStrings().split(commits), pageSize)) {
-            git
-                    .runWithInput(String.join("\n", page) + "\n", "log", "-z", "--format=%B", "--no-walk", "--stdin")
-                    .splitFields()
-                    .stream()
-                    .flatMap(message -> Stream.ofNullable(SquashedMessage.findChangeId(message)))
-                    .forEach(consumer);
-        }
+        new CommitReader(git, pageSize)
+                .readCommits(
+                        CommitReader.splitIds(commits),
+                        List.of("%B"),
+                        row -> Optional.ofNullable(SquashedMessage.findChangeId(row.get(0))).ifPresent(consumer));
     }
 }

@@ -1,5 +1,6 @@
 package io.mergeq.git.submission;
 
+import io.mergeq.git.history.GraphBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -113,7 +114,8 @@ class BranchStackTest {
         CommitGraph.readGraph(
                 queue.mirror.getGit().withVariable("GIT_TRACE", traceFile.toString()),
                 remote.resolveRevision("main"),
-                List.of(remote.resolveRevision("child")));
+                List.of(remote.resolveRevision("child")),
+ new GraphBudget(GraphBudget.MAX_SUBMITTED_COMMIT_COUNT).createReservation());
         assertThat(Files.readAllLines(traceFile))
                 .as("one command reads the history of all merge bases")
                 .filteredOn(line -> line.contains("git log"))
