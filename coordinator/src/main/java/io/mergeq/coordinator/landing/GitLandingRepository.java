@@ -47,7 +47,7 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
         this.jobFile = new JobFile(mirror.getGit(), inspector.getJobTargets());
         this.pusher = new IntentPusher(mirror, options);
         this.atomicPushes = new AtomicPushCheck(mirror);
-        this.removedLandings = new RemovedLandingCheck(mirror);
+        this.removedLandings = inspector.createRemovedLandingCheck();
     }
 
     @Override

@@ -4,6 +4,7 @@ import static io.mergeq.coordinator.landing.OwnDiffFixture.createText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
@@ -237,6 +238,31 @@ class RestoredQueueTest {
         } else {
             queue.assertFailed("leak", FailureReason.MERGE_CONFLICT, "which a force-push removed");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"first, false", "first, true", "child, false", "child, true"})
+    void failsRestoredChangeWhoseCommitsLandedUnderAnotherId(String branch, boolean isRemoved) throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        history.branches.submitNewBranch("first", "main", FEATURE);
+        LandingFixture.Backup backup = queue.createBackup();
+        queue.cancelChange("first");
+        history.pushCommit("child", "first", CHILD);
+        history.branches.submitBranch(branch, new ChangeId("second"));
+        Map<String, String> edits = history.landBranch("second");
+        if (isRemoved) {
+            history.moveMainline(oldTip);
+        } else {
+            history.pushCommit("main", "main", Maps.transformValues(edits, content -> ""));
+        }
+        String tip = remote.resolveRevision("main");
+        backup.restoreQueue();
+
+        history.resolveChange("first");
+
+        queue.assertFailed(
+                "first", FailureReason.MERGE_CONFLICT, isRemoved ? "which a force-push removed" : "as change second");
+        assertThat(remote.resolveRevision("main")).isEqualTo(tip);
     }
 
     @Test

@@ -1,9 +1,8 @@
 package io.mergeq.git.history;
 
-import java.util.Collections;
-import com.google.common.collect.Interners;
-import com.google.common.collect.Interner;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.Git;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -162,7 +162,9 @@ public final class CommitGraph {
     }
 
     /** Reads what {@code mainline} and {@code tips} reach. The oldest commit may have only its id. */
-    public static CommitGraph readGraph(Git git, String mainline, Collection<String> tips, GraphBudget.Reservation reservation) throws GitException {
+    public static CommitGraph readGraph(
+            Git git, String mainline, Collection<String> tips, GraphBudget.Reservation reservation)
+            throws GitException {
         List<Commit> commits = new ArrayList<>();
         List<String> revisions = new ArrayList<>(tips);
         revisions.add(mainline);
@@ -189,7 +191,8 @@ public final class CommitGraph {
         int freeCount = reservation.getFreeCommitCount();
         List<String> limitedArguments = new ArrayList<>(arguments);
         limitedArguments.add("--max-count=" + (freeCount + 1));
-        String output = git.runUnchecked(input, limitedArguments).requireSuccess().output();
+        String output =
+                git.runUnchecked(input, limitedArguments).requireSuccess().output();
         if (output.lines().count() > freeCount) {
             reservation.reserveCommits(Integer.parseInt(
                     git.runWithInput(input, "rev-list", "--count", "--stdin").getFirstLine()));
@@ -199,7 +202,8 @@ public final class CommitGraph {
     }
 
     /** Returns a common ancestor of the mainline commits at which {@code tips} left or merged the mainline, if there is one. */
-    private static Optional<String> findForkPoint(Git git, String mainline, Collection<String> tips, GraphBudget.Reservation reservation)
+    private static Optional<String> findForkPoint(
+            Git git, String mainline, Collection<String> tips, GraphBudget.Reservation reservation)
             throws GitException {
         List<String> revisions = new ArrayList<>(tips);
         revisions.add("^" + mainline);

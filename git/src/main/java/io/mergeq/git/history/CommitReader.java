@@ -7,7 +7,6 @@ import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.OutputLimitException;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Reads fields of any number of commits, such as their messages, and holds only one page of them in memory. */
 public record CommitReader(Git git, int pageSize) {
@@ -15,6 +14,11 @@ public record CommitReader(Git git, int pageSize) {
 
     /** A page that prints more is split. */
     private static final int MAX_PAGE_BYTES = 8 << 20;
+
+    /** Receives the fields of one commit. */
+    public interface RowConsumer {
+        void acceptRow(List<String> row) throws GitException;
+    }
 
     public CommitReader(Git git) {
         this(git, DEFAULT_PAGE_SIZE);
@@ -26,8 +30,7 @@ public record CommitReader(Git git, int pageSize) {
     }
 
     /** Passes {@code fields}, in the format of {@code git log}, of each of {@code ids} to {@code consumer}, in that order. */
-    public void readCommits(Iterable<String> ids, List<String> fields, Consumer<List<String>> consumer)
-            throws GitException {
+    public void readCommits(Iterable<String> ids, List<String> fields, RowConsumer consumer) throws GitException {
         for (List<String> page : Iterables.partition(ids, pageSize)) {
             List<String> values;
             try {
@@ -44,7 +47,9 @@ public record CommitReader(Git git, int pageSize) {
                 new CommitReader(git, (page.size() + 1) / 2).readCommits(page, fields, consumer);
                 continue;
             }
-            Lists.partition(values, fields.size()).forEach(consumer);
+            for (List<String> row : Lists.partition(values, fields.size())) {
+                consumer.acceptRow(row);
+            }
         }
     }
 }

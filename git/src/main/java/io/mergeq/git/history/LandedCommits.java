@@ -4,8 +4,10 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitChangeProto;
 import io.mergeq.git.GitException;
@@ -82,7 +84,12 @@ public final class LandedCommits {
     }
 
     /** Reads the history of {@code tips} and of {@code mainlineCommit}. {@code history} serves landings that list no commits. */
-    public LandedCommits(Mirror mirror, String mainlineCommit, Collection<String> tips, ChangeLookup history, GraphBudget.Reservation reservation)
+    public LandedCommits(
+            Mirror mirror,
+            String mainlineCommit,
+            Collection<String> tips,
+            ChangeLookup history,
+            GraphBudget.Reservation reservation)
             throws GitException {
         this.mirror = mirror;
         this.graph = CommitGraph.readGraph(mirror.getGit(), mainlineCommit, tips, reservation);
@@ -178,6 +185,26 @@ public final class LandedCommits {
                 }
             }
         }
+    }
+
+    /** A restored queue marks change {@code id} as landed without a build, or fails its repeated submission. */
+    public boolean isRecordedPush(ChangeId id) {
+        FinalChange change = history.findChange(id);
+        return change != null
+                && change.outcome().verdict() instanceof Verdict.Landed landed
+                && !landed.build().equals(BuildId.UNKNOWN);
+    }
+
+    /** Throws if one of the unlanded {@code ownCommits} of {@code branch} was in a landing of which the queue has no record. */
+    void requireRecordedLandings(Branch branch, CommitSet ownCommits) {
+        branch.landings().forEach((landing, listed) -> {
+            List<String> ids = listed.intersect(ownCommits).listIds();
+            if (!ids.isEmpty() && landing.change() != null && !isRecordedPush(landing.change())) {
+                throw new UnclearContentException(
+                        "contains the reverted commit " + ids.get(0) + ", which landed in commit " + landing.id()
+                                + " as change " + landing.change() + ", and the queue has no record of that push");
+            }
+        });
     }
 
     /** Returns the commit that has last reverted {@code landing} of {@code branch}, unless that was undone. */

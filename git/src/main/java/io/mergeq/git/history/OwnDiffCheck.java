@@ -56,6 +56,7 @@ public final class OwnDiffCheck {
                 // Without its merge bases, an unlisted commit may be one that a force-push removed from the mainline.
                 unlanded = unlanded.minus(unlisted);
             }
+            landed.requireRecordedLandings(branch, own.intersect(unlanded));
             landed.requireNoReapplication(branch, own.intersect(unlanded));
             if (!unlanded.equals(own) || !otherCommits.isEmpty()) {
                 GitChange current = BaseCalculator.createChange(mirror, graph, change.branch(), branch, unlanded);

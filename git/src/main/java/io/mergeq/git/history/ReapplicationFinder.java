@@ -76,7 +76,9 @@ record ReapplicationFinder(Mirror mirror) {
     private boolean isCopy(Commit commit, Iterable<Commit> originals) throws GitException {
         for (Commit original : originals) {
             if (commit.author().equals(original.author())
-                    && readMessage(original).limit(1).anyMatch(readMessage(commit).toList()::contains)) {
+                    && readMessage(original)
+                            .limit(1)
+                            .anyMatch(readMessage(commit).toList()::contains)) {
                 return true;
             }
         }

@@ -1,7 +1,5 @@
 package io.mergeq.git.landing;
 
-import io.mergeq.git.history.UnclearContentException;
-import io.mergeq.git.history.GraphBudget;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.mergeq.core.queue.ChangeId;
@@ -14,8 +12,10 @@ import io.mergeq.git.CommitOptions;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.history.GraphBudget;
 import io.mergeq.git.history.LandedCommits;
 import io.mergeq.git.history.OwnDiffCheck;
+import io.mergeq.git.history.UnclearContentException;
 import io.mergeq.git.submission.AcceptedBranch;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -106,7 +106,8 @@ record LandingCommits(Mirror mirror, LandedCommits.ChangeLookup history, CommitO
             throws GitException {
         List<String> tips = new ArrayList<>(listCommits(changes));
         tips.add(lastCommit);
-        LandedCommits landed = new LandedCommits(mirror, tip, tips, history, new GraphBudget(MAX_GRAPH_SIZE).createReservation());
+        LandedCommits landed =
+                new LandedCommits(mirror, tip, tips, history, new GraphBudget(MAX_GRAPH_SIZE).createReservation());
         undecided.forEach(change -> addLandedAncestors(landed, change));
         return new OwnDiffCheck(mirror, landed, options.mergesCommits());
     }

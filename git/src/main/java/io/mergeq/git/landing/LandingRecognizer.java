@@ -1,6 +1,5 @@
 package io.mergeq.git.landing;
 
-import io.mergeq.git.history.CommitReader;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
@@ -14,6 +13,7 @@ import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.SquashedMessage;
 import io.mergeq.git.TreeMerger;
+import io.mergeq.git.history.CommitReader;
 import io.mergeq.git.submission.AcceptedBranch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,7 +41,8 @@ record LandingRecognizer(Mirror mirror) {
         Map<String, List<String>> parentsById = new LinkedHashMap<>();
         Map<String, String> directCommitParents = new LinkedHashMap<>();
         Map<ChangeId, String> landings = new HashMap<>();
-        String ids = mirror.getGit().runCommand("rev-list", "--topo-order", range).output();
+        String ids =
+                mirror.getGit().runCommand("rev-list", "--topo-order", range).output();
         new CommitReader(mirror.getGit()).readCommits(CommitReader.splitIds(ids), List.of("%H", "%P", "%B"), row -> {
             List<String> parents = Splitter.on(' ').omitEmptyStrings().splitToList(row.get(1));
             parentsById.put(row.get(0), parents);

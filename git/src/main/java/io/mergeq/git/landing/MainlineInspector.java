@@ -48,6 +48,10 @@ public final class MainlineInspector {
         return jobTargets;
     }
 
+    public RemovedLandingCheck createRemovedLandingCheck() {
+        return new RemovedLandingCheck(mirror, history);
+    }
+
     /** Compares {@code oldCommit} with the fetched {@code commit}, and finds the {@code submissions} that it holds. */
     public Inspection inspectUpdate(
             String oldCommit, String commit, List<Submission> submissions, CommitOptions options) throws GitException {

@@ -1,7 +1,5 @@
 package io.mergeq.git.submission;
 
-import io.mergeq.git.history.CommitReader;
-import io.mergeq.git.history.GraphBudget;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Rejection;
@@ -10,6 +8,8 @@ import io.mergeq.core.queue.SubmissionLog;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.history.CommitReader;
+import io.mergeq.git.history.GraphBudget;
 import io.mergeq.git.history.UnclearContentException;
 import io.mergeq.git.landing.AtomicPushCheck;
 import io.mergeq.git.targets.TargetAnalyzer;
@@ -87,7 +87,8 @@ public final class BranchSubmitter {
     public void warmUpCaches(String mainlineCommit) throws IOException {
         mainlineIds.advanceTip(mainlineCommit);
         FetchedBranch branch = reader.readBranch("HEAD", new BranchFetcher.Tips(mainlineCommit, mainlineCommit));
-        LandedChanges landed = new LandedChanges(mirror, queue, commitOptions, updateIndex(), branch, graphBudget.createReservation());
+        LandedChanges landed =
+                new LandedChanges(mirror, queue, commitOptions, updateIndex(), branch, graphBudget.createReservation());
         BranchStack stack = BranchStack.computeStack(branch, null, List.of(), landed, RulesVersion.LATEST);
         targets.analyzeDiff(mainlineCommit, mainlineCommit).computeImpact(Map.of(), maxTargetCount);
         analyzer.analyzeBranch(new BranchRequest(ChangeId.MAINLINE, "HEAD", "", false), branch, stack, landed, 0)
@@ -157,7 +158,10 @@ public final class BranchSubmitter {
 
     /** Returns empty if the analysis must be repeated. The fetch follows the read of {@code state}, so it is no older. */
     private Optional<SubmissionResult> analyzeAndCommit(
-            BranchRequest request, SubmissionLog.Read state, AtomicReference<@Nullable String> fetchedCommit, GraphBudget.Reservation reservation)
+            BranchRequest request,
+            SubmissionLog.Read state,
+            AtomicReference<@Nullable String> fetchedCommit,
+            GraphBudget.Reservation reservation)
             throws IOException {
         String queueMainline = requireMainline(state);
         if (!mirrorCloned) {
@@ -220,7 +224,8 @@ public final class BranchSubmitter {
      * First records a direct push that the lander has not seen. Builds start from the queue's mainline and would fail a branch that
      * needs the push, and the analysis reads the records of the move.
      */
-    private LandedChanges readLandedChanges(SubmissionLog.Read state, FetchedBranch branch, GraphBudget.Reservation reservation) throws IOException {
+    private LandedChanges readLandedChanges(
+            SubmissionLog.Read state, FetchedBranch branch, GraphBudget.Reservation reservation) throws IOException {
         String queueMainline = requireMainline(state);
         String fetchedMainline = branch.mainlineCommit();
         boolean isRecorded = fetchedMainline.equals(queueMainline)

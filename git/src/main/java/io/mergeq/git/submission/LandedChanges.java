@@ -1,19 +1,16 @@
 package io.mergeq.git.submission;
 
-import io.mergeq.git.history.GraphBudget;
 import com.google.common.collect.Lists;
-import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.SubmissionLog;
-import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.history.BaseCalculator;
 import io.mergeq.git.history.CommitGraph;
+import io.mergeq.git.history.GraphBudget;
 import io.mergeq.git.history.LandedCommits;
 import io.mergeq.git.history.MoveRecords;
 import java.util.ArrayList;
@@ -48,7 +45,12 @@ final class LandedChanges {
 
     /** Reads the fetched mainline. {@code state} was read before the fetch of {@code branch}. */
     LandedChanges(
-            Mirror mirror, SubmissionQueue queue, CommitOptions options, SubmissionLog.Read state, FetchedBranch branch, GraphBudget.Reservation reservation)
+            Mirror mirror,
+            SubmissionQueue queue,
+            CommitOptions options,
+            SubmissionLog.Read state,
+            FetchedBranch branch,
+            GraphBudget.Reservation reservation)
             throws GitException {
         this.mirror = mirror;
         this.queue = queue;
@@ -71,7 +73,7 @@ final class LandedChanges {
                 commits.landings().entrySet()) {
             CommitGraph.Commit landing = entry.getKey();
             Optional<String> lostEvent = Optional.empty();
-            if (!isRecordedPush(Objects.requireNonNull(landing.change()))) {
+            if (!landedCommits.isRecordedPush(Objects.requireNonNull(landing.change()))) {
                 lostEvent = Optional.of("that push");
             } else if (!unseenCommits.isEmpty()
                     && !entry.getValue().intersect(commits.unlanded()).isEmpty()) {
@@ -203,14 +205,6 @@ final class LandedChanges {
                 laterIds.stream().flatMap(id -> findLandedChange(id).stream()).toList();
         queueMainline = mainline;
         return laterChanges.size() == laterIds.size();
-    }
-
-    /** A restored queue marks a change as landed without a build, or fails its repeated submission. */
-    private boolean isRecordedPush(ChangeId id) {
-        FinalChange change = queue.findFinalChange(id);
-        return change != null
-                && change.outcome().verdict() instanceof Verdict.Landed landed
-                && !landed.build().equals(BuildId.UNKNOWN);
     }
 
     private Optional<AcceptedBranch> findLandedChange(ChangeId id) {

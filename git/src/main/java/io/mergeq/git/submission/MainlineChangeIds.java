@@ -1,22 +1,19 @@
 package io.mergeq.git.submission;
 
-import java.util.Optional;
-import io.mergeq.git.history.CommitReader;
-import com.google.common.base.Splitter;
-import com.google.common.collect.Iterables;
 import com.google.common.hash.BloomFilter;
 import com.google.common.hash.Funnels;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.SquashedMessage;
+import io.mergeq.git.history.CommitReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +70,7 @@ final class MainlineChangeIds {
                 .readCommits(
                         CommitReader.splitIds(commits),
                         List.of("%B"),
-                        row -> Optional.ofNullable(SquashedMessage.findChangeId(row.get(0))).ifPresent(consumer));
+                        row -> Optional.ofNullable(SquashedMessage.findChangeId(row.get(0)))
+                                .ifPresent(consumer));
     }
 }

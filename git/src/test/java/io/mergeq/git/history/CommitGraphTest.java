@@ -30,10 +30,11 @@ class CommitGraphTest {
         createHistory(10, "text ".repeat(200_000));
         Path traceFile = directory.resolve("trace");
 
-        CommitGraph graph =
-                readGraph(git.withVariable("GIT_TRACE", traceFile.toString()), new GraphBudget(100).createReservation());
+        CommitGraph graph = readGraph(
+                git.withVariable("GIT_TRACE", traceFile.toString()), new GraphBudget(100).createReservation());
 
-        List<Commit> commits = graph.findAncestors(resolveRevision("main")).stream().toList();
+        List<Commit> commits =
+                graph.findAncestors(resolveRevision("main")).stream().toList();
         assertThat(commits.stream().skip(1).map(commit -> commit.change().value()))
                 .containsExactly("1", "2", "3", "4", "5", "6", "7", "8", "9", "10");
         assertThat(commits.toString().length()).isLessThan(10_000);

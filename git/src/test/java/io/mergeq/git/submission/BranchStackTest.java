@@ -1,6 +1,5 @@
 package io.mergeq.git.submission;
 
-import io.mergeq.git.history.GraphBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.PullRequestOrigin;
 import io.mergeq.git.history.CommitGraph;
+import io.mergeq.git.history.GraphBudget;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -115,7 +115,7 @@ class BranchStackTest {
                 queue.mirror.getGit().withVariable("GIT_TRACE", traceFile.toString()),
                 remote.resolveRevision("main"),
                 List.of(remote.resolveRevision("child")),
- new GraphBudget(GraphBudget.MAX_SUBMITTED_COMMIT_COUNT).createReservation());
+                new GraphBudget(GraphBudget.MAX_SUBMITTED_COMMIT_COUNT).createReservation());
         assertThat(Files.readAllLines(traceFile))
                 .as("one command reads the history of all merge bases")
                 .filteredOn(line -> line.contains("git log"))
