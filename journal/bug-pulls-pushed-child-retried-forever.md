@@ -7,4 +7,6 @@ On Gitea 1.25.5 it stayed open, and the leader repeated a refused request at eve
 
 **Fix.** The completion first tries the new base. If the pull request still targets another branch, it is closed, and its status names the landed commit. The parent's branch is then kept.
 
-**Tests.** `ReconcilerTest.childThatWasPushedDirectlyIsRetargetedIfPossibleAndEnded`, `GiteaClientIT.landedPullRequestThatStillTargetsItsParentIsClosed`.
+A labelled child that had never been queued met the same status 500, also for ever. That status is now a refusal if the mainline has the head, so the child loses its label, and its status says why.
+
+**Tests.** `ReconcilerTest.unqueuedChildThatCannotBeRetargetedLosesItsLabelOnlyIfItIsOnTheMainline`, `ReconcilerTest.childThatWasPushedDirectlyIsRetargetedIfPossibleAndEnded`, `GiteaClientIT.landedPullRequestThatStillTargetsItsParentIsClosed`.

@@ -80,7 +80,8 @@ public interface CodeHost extends MergeLookup {
     /** Adds a comment with {@code markdown}, unless one with the same {@code key} exists. */
     void addCommentOnce(long number, String key, String markdown);
 
-    void removeLabel(long number);
+    /** Removes the label that {@code pullRequest} had when it was read. */
+    void removeLabel(PullRequest pullRequest);
 
     /** Makes the pull request target the default branch. */
     void retargetPullRequest(long number);
@@ -98,8 +99,8 @@ public interface CodeHost extends MergeLookup {
     /** Reads the use of {@code branch}, which is the head branch of the landed {@code pullRequest}. */
     BranchUsage readBranchUsage(PullRequest pullRequest, String branch);
 
-    /** Deletes {@code branch} atomically if it is at {@code commit}. Returns false unless the API confirms that; git must then decide. */
-    default boolean tryDeleteBranch(String branch, String commit) {
+    /** Deletes {@code branch} atomically if it is at the head of {@code pullRequest}. Returns false unless the API confirms that; git must then decide. */
+    default boolean tryDeleteBranch(PullRequest pullRequest, String branch) {
         return false;
     }
 

@@ -148,8 +148,8 @@ public final class GiteaHost implements CodeHost {
     }
 
     @Override
-    public void removeLabel(long number) {
-        String path = "/issues/" + number + "/labels";
+    public void removeLabel(PullRequest pullRequest) {
+        String path = "/issues/" + pullRequest.number() + "/labels";
         for (JsonNode label : api.repository.listElements(path)) {
             if (label.path("name").asText().equals(config.label())) {
                 api.repository.sendJson("DELETE", path + "/" + label.path("id").asLong(), null);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -29,12 +30,12 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A GitHub repository, accessed as a GitHub App. It stays within the smallest limits of an installation: 5,000 REST requests
@@ -79,8 +80,9 @@ public final class GitHubHost implements CodeHost {
     private final LandingConfig landing;
     private final GitHubApi api;
     private final GitHubReader reader;
-    private final SlidingWindowLimit writeLimit = new SlidingWindowLimit(MAX_WRITES_PER_WINDOW, WRITE_WINDOW);
-    private final SlidingWindowLimit commentLimit = new SlidingWindowLimit(MAX_COMMENTS_PER_HOUR, Duration.ofHours(1));
+    private final WriteLimit writeLimit = new WriteLimit(MAX_WRITES_PER_WINDOW, WRITE_WINDOW, Ticker.systemTicker());
+    private final SlidingWindowLimit commentLimit =
+            new SlidingWindowLimit(MAX_COMMENTS_PER_HOUR, Duration.ofHours(1), Ticker.systemTicker());
     private final LoadingCache<String, Instant> detectionDeadlines = CacheBuilder.newBuilder()
             .expireAfterAccess(MERGE_DETECTION_TIMEOUT)
             .build(CacheLoader.from(() -> Instant.now().plus(MERGE_DETECTION_TIMEOUT)));
@@ -226,21 +228,25 @@ public final class GitHubHost implements CodeHost {
                                 "completed",
                                 "conclusion",
                                 Ascii.toLowerCase(status.state().name())));
+        writeLimit.acquirePermit(pullRequest.number());
         Long checkRunId = reader.findCheckRunId(pullRequest.headCommit());
         // A completed check run cannot be reopened, but a new one with the same name replaces it.
         if (checkRunId != null && pullRequest.hasPendingStatus()) {
-            sendWrite("PATCH", "/check-runs/" + checkRunId, fields);
+            api.repositoryWrites.sendJson("PATCH", "/check-runs/" + checkRunId, fields);
         } else {
             fields.put("head_sha", pullRequest.headCommit());
             reader.recordCheckRunId(
                     pullRequest.headCommit(),
-                    sendWrite("POST", "/check-runs", fields).path("id").asLong());
+                    api.repositoryWrites
+                            .sendJson("POST", "/check-runs", fields)
+                            .path("id")
+                            .asLong());
         }
     }
 
     @Override
     public boolean hasSpareWriteCapacity() {
-        return writeLimit.countRemaining() > RESERVED_WRITES_PER_WINDOW;
+        return writeLimit.countSparePermits() > RESERVED_WRITES_PER_WINDOW;
     }
 
     /** Omits the comment beyond the hourly limit. The check run has the same reason and link. */
@@ -250,25 +256,31 @@ public final class GitHubHost implements CodeHost {
         if (existingComments.getIfPresent(path + key) != null || commentLimit.countRemaining() == 0) {
             return;
         }
-        if (writeLimit.countRemaining() == 0) {
-            throw createWriteLimitError();
-        }
+        writeLimit.acquirePermit(number);
         if (!Comments.containsKey(api.listPages(path), key)) {
-            sendWrite("POST", path, Comments.createRequestBody(key, markdown));
+            api.repositoryWrites.sendJson("POST", path, Comments.createRequestBody(key, markdown));
             commentLimit.tryAcquire();
         }
         existingComments.put(path + key, true);
     }
 
     @Override
-    public void removeLabel(long number) {
-        sendWrite("DELETE", "/issues/" + number + "/labels/" + JsonClient.encodeText(config.label()), null);
+    public void removeLabel(PullRequest pullRequest) {
+        long number = pullRequest.number();
+        writeLimit.acquirePermit(number);
+        // A user can add the label again during that wait.
+        if (readBatch(List.of(number)).stream()
+                .noneMatch(current -> Objects.equals(current.labelEvent(), pullRequest.labelEvent()))) {
+            throw new CodeHostException("the label of pull request " + number + " has changed since it was read");
+        }
+        api.repositoryWrites.sendJson(
+                "DELETE", "/issues/" + number + "/labels/" + JsonClient.encodeText(config.label()), null);
     }
 
     @Override
     public void retargetPullRequest(long number) {
         // Landing waits for this write, so it may use the margin between writeLimit and GitHub's limit.
-        writeLimit.tryAcquire();
+        writeLimit.recordUrgentWrite();
         Runnable update =
                 () -> api.repositoryWrites.sendJson("PATCH", "/pulls/" + number, Map.of("base", getDefaultBranch()));
         try {
@@ -293,22 +305,28 @@ public final class GitHubHost implements CodeHost {
     }
 
     @Override
-    public boolean tryDeleteBranch(String branch, String commit) {
-        if (!writeLimit.tryAcquire()) {
-            throw createWriteLimitError();
+    public boolean tryDeleteBranch(PullRequest pullRequest, String branch) {
+        writeLimit.acquirePermit(pullRequest.number());
+        // A pull request can start to use the branch during that wait. The deletion itself fails if the branch has
+        // moved.
+        BranchUsage usage = reader.readBranchUsage(pullRequest, branch);
+        if (!usage.moved() && !(usage.deletable() && usage.childNumbers().isEmpty())) {
+            throw new CodeHostException("the use of branch " + branch + " has changed since it was read");
         }
-        return api.tryDeleteRef("refs/heads/" + branch, commit);
+        return api.tryDeleteRef("refs/heads/" + branch, pullRequest.headCommit());
     }
 
     /** No request marks a pull request as merged. GitHub detects a merge commit, and a squashed pull request is closed. */
     @Override
     public boolean markMerged(PullRequest pullRequest, String landedCommit) {
-        if (awaitsDetection(pullRequest)
-                || writeLimit.countRemaining() == 0
-                || !reader.readHeadCommit(pullRequest.number()).equals(pullRequest.headCommit())) {
+        if (awaitsDetection(pullRequest)) {
             return false;
         }
-        sendWrite("PATCH", "/pulls/" + pullRequest.number(), Map.of("state", "closed"));
+        writeLimit.acquirePermit(pullRequest.number());
+        if (!reader.readHeadCommit(pullRequest.number()).equals(pullRequest.headCommit())) {
+            return false;
+        }
+        api.repositoryWrites.sendJson("PATCH", "/pulls/" + pullRequest.number(), Map.of("state", "closed"));
         return true;
     }
 
@@ -330,17 +348,5 @@ public final class GitHubHost implements CodeHost {
         return landed.open()
                 && landing.mergeMethod() == LandingConfig.MergeMethod.MERGE
                 && Instant.now().isBefore(detectionDeadlines.getUnchecked(landed.headCommit()));
-    }
-
-    private JsonNode sendWrite(String method, String path, @Nullable Object body) {
-        if (!writeLimit.tryAcquire()) {
-            throw createWriteLimitError();
-        }
-        return api.repositoryWrites.sendJson(method, path, body);
-    }
-
-    private static CodeHostException createWriteLimitError() {
-        return new CodeHostException("a write to GitHub is deferred, because " + MAX_WRITES_PER_WINDOW
-                + " were sent within " + WRITE_WINDOW.toSeconds() + " s");
     }
 }

@@ -1,5 +1,6 @@
 package io.mergeq.codehost.github;
 
+import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -8,20 +9,22 @@ import java.util.Deque;
 final class SlidingWindowLimit {
     private final int maxCount;
     private final Duration window;
+    private final Ticker ticker;
     private final Deque<Long> eventTimesNs = new ArrayDeque<>();
 
-    SlidingWindowLimit(int maxCount, Duration window) {
+    SlidingWindowLimit(int maxCount, Duration window, Ticker ticker) {
+        this.ticker = ticker;
         this.maxCount = maxCount;
         this.window = window;
     }
 
     /** Records an event and returns true, unless that would exceed the limit. */
     synchronized boolean tryAcquire() {
-        return countRemaining() > 0 && eventTimesNs.add(System.nanoTime());
+        return countRemaining() > 0 && eventTimesNs.add(ticker.read());
     }
 
     synchronized int countRemaining() {
-        while (!eventTimesNs.isEmpty() && System.nanoTime() - eventTimesNs.getFirst() > window.toNanos()) {
+        while (!eventTimesNs.isEmpty() && ticker.read() - eventTimesNs.getFirst() > window.toNanos()) {
             eventTimesNs.removeFirst();
         }
         return maxCount - eventTimesNs.size();

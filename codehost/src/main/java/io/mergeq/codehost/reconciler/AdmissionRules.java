@@ -105,6 +105,10 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue, ApprovalRules appro
             host.retargetPullRequest(pullRequest.number());
             return Optional.empty();
         } catch (CodeHostException e) {
+            // Gitea has status 500 for a new base that already has the head.
+            if (e.getHttpStatus() == 500 && queue.getRepository().isOnMainline(pullRequest.headCommit())) {
+                return Optional.of("its commits are already on " + host.getDefaultBranch());
+            }
             if (e.getHttpStatus() != 409 && e.getHttpStatus() != 422) {
                 throw e;
             }

@@ -78,7 +78,7 @@ record MergeCompleter(
         if (branch != null
                 && usage.deletable()
                 && usage.childNumbers().isEmpty()
-                && !deleteBranch(branch, entry.commit())) {
+                && !deleteBranch(pullRequest, branch)) {
             usage = readBranchUsage(pullRequest);
         }
         if (usage.moved()) {
@@ -120,11 +120,11 @@ record MergeCompleter(
         return true;
     }
 
-    private boolean deleteBranch(String branch, String commit) {
+    private boolean deleteBranch(PullRequest pullRequest, String branch) {
         return steps.callStep(
                         "the deletion of branch " + branch,
-                        () -> host.tryDeleteBranch(branch, commit)
-                                || queue.getRepository().deleteBranch(branch, commit))
+                        () -> host.tryDeleteBranch(pullRequest, branch)
+                                || queue.getRepository().deleteBranch(branch, pullRequest.headCommit()))
                 .orElse(false);
     }
 }

@@ -20,6 +20,9 @@ public interface PullRequestRepository {
     /** Returns whether the mainline still has the edits of {@code head}, which landed as part of the commit {@code landing}. */
     boolean hasLandedEdits(String head, String landing);
 
+    /** Returns whether {@code commit} is an ancestor of the mainline's present tip. */
+    boolean isOnMainline(String commit);
+
     /** Returns the paths that change {@code id} modifies. */
     List<String> listOwnPaths(ChangeId id);
 

@@ -152,7 +152,7 @@ final class Reconciler {
             // The label is removed last, because it is what makes a later run repeat these steps.
             reporter.reportVerdict(pullRequest, entry);
             reporter.commentOnVerdict(entry);
-            host.removeLabel(pullRequest.number());
+            host.removeLabel(pullRequest);
             return Optional.of(Outcome.FINISHED);
         }
         return Optional.empty();
@@ -172,7 +172,7 @@ final class Reconciler {
             stacks.tryRetarget(pullRequest).ifPresent(reason -> {
                 // Without the label, the refused request is not repeated at every poll.
                 reporter.reportRefusal(pullRequest, reason);
-                host.removeLabel(pullRequest.number());
+                host.removeLabel(pullRequest);
             });
             return Outcome.INCOMPLETE;
         }

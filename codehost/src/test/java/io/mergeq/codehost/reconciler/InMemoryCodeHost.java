@@ -41,6 +41,7 @@ final class InMemoryCodeHost implements CodeHost {
         boolean refusesRetargeting;
         boolean ignoresRetargeting;
         int retargetFailureCount;
+        int retargetFailureStatus = 502;
         boolean fromFork;
         boolean branchMoved;
         boolean requiresCodeOwners;
@@ -205,7 +206,8 @@ final class InMemoryCodeHost implements CodeHost {
     }
 
     @Override
-    public void removeLabel(long number) {
+    public void removeLabel(PullRequest pullRequest) {
+        long number = pullRequest.number();
         applyWrite(number, state -> state.labelEvent = null);
     }
 
@@ -213,7 +215,7 @@ final class InMemoryCodeHost implements CodeHost {
     public void retargetPullRequest(long number) {
         applyWrite(number, state -> {
             if (state.retargetFailureCount-- > 0) {
-                throw new CodeHostException("bad gateway", 502);
+                throw new CodeHostException("bad gateway", state.retargetFailureStatus);
             }
             if (state.refusesRetargeting) {
                 throw new CodeHostException("the pull request already exists", 409);

@@ -22,6 +22,7 @@ final class InMemoryRepository implements PullRequestRepository {
     final ListMultimap<String, String> unshownPathsByTip = ArrayListMultimap.create();
 
     final List<CommitFiles.LfsObject> lfsObjects = new ArrayList<>();
+    final List<String> mainlineCommits = new ArrayList<>();
     final List<String> deletedBranches = new ArrayList<>();
 
     boolean inspected = true;
@@ -48,6 +49,11 @@ final class InMemoryRepository implements PullRequestRepository {
     @Override
     public boolean hasLandedEdits(String head, String landing) {
         return !reverted;
+    }
+
+    @Override
+    public boolean isOnMainline(String commit) {
+        return mainlineCommits.contains(commit);
     }
 
     @Override

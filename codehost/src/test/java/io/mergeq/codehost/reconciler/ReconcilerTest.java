@@ -149,6 +149,27 @@ class ReconcilerTest {
     }
 
     @Test
+    void unqueuedChildThatCannotBeRetargetedLosesItsLabelOnlyIfItIsOnTheMainline() {
+        queue.resolveChange(FIRST, LANDED);
+        InMemoryCodeHost.State child = new InMemoryCodeHost.State();
+        child.base = new PullRequest.BaseBranch("branch-1", pullRequest.headCommit, false);
+        child.retargetFailureCount = Integer.MAX_VALUE;
+        child.retargetFailureStatus = 500;
+        host.statesByNumber.put(2L, child);
+        Reconciler reconciler = new Reconciler(host, queue, CONFIG);
+        reconciler.recordFinalEntry(queue.entriesById.get(FIRST));
+        PullRequest read = host.readPullRequests(List.of(2L)).get(2L);
+        assertThatThrownBy(() -> reconciler.reconcilePullRequest(2, read)).hasMessage("bad gateway");
+        assertThat(child.labelEvent).isNotNull();
+
+        queue.repository.mainlineCommits.add(child.headCommit);
+        reconciler.reconcilePullRequest(2, read);
+
+        assertThat(child.status.description()).isEqualTo("Not queued: its commits are already on main");
+        assertThat(child.labelEvent).isNull();
+    }
+
+    @Test
     void childIsCancelledIfItsParentLeftTheQueueDuringItsSubmission() {
         openChild(false);
         queue.cancelChange(FIRST, "mei");

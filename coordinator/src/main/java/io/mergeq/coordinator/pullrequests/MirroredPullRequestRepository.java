@@ -91,6 +91,14 @@ public final class MirroredPullRequestRepository implements PullRequestRepositor
     }
 
     @Override
+    public boolean isOnMainline(String commit) {
+        return runTask(() -> {
+            mirror.fetchMainline();
+            return mirror.isOnMainline(commit);
+        });
+    }
+
+    @Override
     public List<String> listOwnPaths(ChangeId id) {
         return loadPaths(List.of(id), () -> diffs.listOwnPaths(fetchChange(id)));
     }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
 import io.mergeq.cli.testing.InstalledPrograms;
 import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.SetupChange;
@@ -132,6 +133,24 @@ class GiteaClientIT extends AbstractResponseFaultIT {
                 .contains("(!" + number + ")");
     }
 
+    /** An open bug: see journal/bug-clients-gitea-message-differs.md. */
+    @Test
+    void messageNamesTheTopicOfAnAgitPullRequest() throws IOException {
+        repository.createCommit("agit", repository.getInitialCommit(), Map.of("agit", "text"));
+        repository.runGit("push", "-o", "title=Pushed", gitea.getPushUrl(AUTHOR), "agit:refs/for/main/login-form");
+        long number = Json.streamElements(gitea.sendAsAdministrator("GET", "/pulls?limit=50", null))
+                .filter(pull -> pull.path("title").asText().equals("Pushed"))
+                .findFirst()
+                .orElseThrow()
+                .path("number")
+                .asLong();
+        String message = readPullRequest(createClient(), number).commitMessage().get();
+
+        assertThatThrownBy(() -> assertThat(message).contains("login-form"))
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void siteAdministratorCanQueueWithoutBeingACollaborator() throws IOException {
         long number = openPullRequest("administered", true);
@@ -218,6 +237,9 @@ class GiteaClientIT extends AbstractResponseFaultIT {
         gitea.submitReview(number, objector, commit, false);
         gitea.sendAsAdministrator(
                 "POST", "/pulls/" + number + "/requested_reviewers", Map.of("reviewers", List.of(objector)));
+        assertThat(findUnmetRequirement(client, number)).contains(objector + " has requested changes");
+        gitea.sendAsUser(
+                objector, "POST", "/pulls/" + number + "/reviews", Map.of("event", "COMMENT", "body", "Not yet"));
         assertThat(findUnmetRequirement(client, number)).contains(objector + " has requested changes");
         gitea.submitReview(number, objector, commit, true);
         assertThat(findUnmetRequirement(client, number)).isEmpty();

@@ -353,9 +353,32 @@ class GitHubClientIT {
 
     @Test
     void branchIsDeletedOnlyAtTheExpectedCommit() {
-        String tip = createBranch("deleted");
-        assertThat(client.tryDeleteBranch("deleted", commit)).isFalse();
-        assertThat(client.tryDeleteBranch("deleted", tip)).isTrue();
+        server.enableBranchDeletion();
+        PullRequest pullRequest = readPullRequest();
+        createBranch("moved");
+        assertThat(client.tryDeleteBranch(pullRequest, "moved")).isFalse();
+        assertThat(client.tryDeleteBranch(pullRequest, pullRequest.headBranch()))
+                .isTrue();
+    }
+
+    @Test
+    void branchIsKeptIfAChildWasOpenedSinceItWasRead() {
+        server.enableBranchDeletion();
+        PullRequest pullRequest = readPullRequest();
+        createBranch("late-child");
+        server.openPullRequest("mei", "late-child", pullRequest.headBranch(), "Child");
+        assertThatThrownBy(() -> client.tryDeleteBranch(pullRequest, pullRequest.headBranch()))
+                .hasMessageContaining("has changed");
+    }
+
+    @Test
+    void labelThatWasAddedAgainSinceItWasReadIsKept() {
+        PullRequest pullRequest = readPullRequest();
+        server.setLabel(number, "ada", false);
+        server.setLabel(number, "ada", true);
+        assertThatThrownBy(() -> client.removeLabel(pullRequest)).hasMessageContaining("has changed");
+        client.removeLabel(readPullRequest());
+        assertThat(readPullRequest().labelEvent()).isNull();
     }
 
     @ParameterizedTest
@@ -422,6 +445,9 @@ class GitHubClientIT {
         assertThat(readPullRequest().labelEvent().user()).isEqualTo("ada");
         assertThat(readPullRequest().requirements().reviews().get(0).baseBranch())
                 .isEqualTo("main");
+        server.setLabel(number, "raj", false);
+        server.setLabel(number, "raj", true);
+        assertThat(readPullRequest().labelEvent().user()).isEqualTo("raj");
     }
 
     @Test
