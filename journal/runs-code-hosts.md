@@ -9,7 +9,16 @@ Gitea was 1.25.5, and GitHub was the test server. The machine was shared, with a
 ## The benchmark
 
 Two runs of `benchmarks/run pull-requests` side by side starved their four cores. The one on Gitea was stopped, and so was its repetition, which also lacked CPU. With `--github`, the mainline had exactly the 245 approved commits and every limit held, but two of 300 scenarios timed out.
-One was a failed pull request that kept its label for over 340 s, while a backlog exhausted the limit on writes. Deferred writes compete for that limit without an order, which probably explains it.
+One was a failed pull request that kept its label for over 340 s, while a backlog exhausted the limit on writes. [Deferred writes had no order](bug-hosts-deferred-write-starves.md).
+
+Each then ran once, alone on 9 cores, while the load of the other 23 was 50 to 90. The run on GitHub had that fix. Both passed: all 300 scenarios ended as expected, and the mainline had exactly the 246 approved commits.
+
+| Host | Label to queued: p50, p99, maximum | Passed build to shown as merged |
+| --- | --- | --- |
+| Gitea | 2.3, 12.8, 15.0 s | 5.6, 15.9, 19.9 s |
+| GitHub | 3.2, 30.1, 30.8 s | 6.7, 13.4, 15.5 s |
+
+An earlier release had 1.7 and 10.6 s, and 2.6 and 8.5 s on Gitea. The cause of the difference was not investigated.
 
 ## The manual and the upgrade steps
 
