@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
-import org.openqa.selenium.By;
 
 /** Follows a valid change's page through each kind of outage, from its start until the change lands. */
 @RequiresSandbox
@@ -199,31 +198,6 @@ class OutagePageIT {
     }
 
     @Test
-    @Order(6)
-    void dependencyThatAwaitsItsVerdict() throws IOException {
-        Path directory = faultFile.getParent();
-        Files.writeString(faultFile, """
-                if [ -f t0/defect ] && [ ! -f t0/valid ]; then
-                  mkdir '%1$s/failed' || until [ -f '%1$s/released' ]; do sleep 0.2; done
-                  exit 1
-                fi""".formatted(directory));
-        for (String id : List.of("defect", "valid")) {
-            remote.createBranch(id, Map.of("t0/" + id, "text\n"));
-            client.submitBranch(new BranchSubmitRequest(id, id));
-        }
-        ProcessCluster.waitUntil("the failed build of defect", () -> hasBuild("defect", BuildDetail.Result.FAILED));
-        ProcessCluster.waitUntil("the passed build of valid", () -> hasBuild("valid", BuildDetail.Result.PASSED));
-
-        browser.openChange("valid");
-        browser.waitForText("main", "It waits for 1 unresolved dependency", "Lands in about");
-        assertThat(browser.driver.findElement(By.tagName("main")).getText()).doesNotContain("0s to 0s");
-
-        Files.createFile(directory.resolve("released"));
-        browser.waitForText(".banner", "Landed");
-        Files.writeString(faultFile, "");
-    }
-
-    @Test
     @Order(7)
     void directPushesOntoABrokenMainline() throws IOException {
         Files.writeString(faultFile, "! grep -s broken t1/state");
@@ -321,8 +295,51 @@ class OutagePageIT {
         }
     }
 
-    private static boolean hasBuild(String id, BuildDetail.Result result) {
-        return client.getChange(id).builds().stream().anyMatch(build -> build.result() == result);
+    /** In a new cluster, one failed build makes a change unlikely to land, whatever the other tests have taught the planner. */
+    @Test
+    @Order(11)
+    void dependencyThatAwaitsItsVerdict(@TempDir Path directory) throws IOException {
+        Path farm = Files.createDirectory(directory.resolve("farm"));
+        Path script = Files.writeString(farm.resolve("build.sh"), """
+                if [ -f t0/defect ]; then
+                  mkdir '%1$s/failed' || until [ -f '%1$s/released' ]; do sleep 0.2; done
+                  exit 1
+                fi""".formatted(farm));
+        TestRemote newRemote = new TestRemote(directory);
+        newRemote.pushToMainline(Map.of(TARGETS_FILE, GRAPH));
+        try (ProcessCluster newCluster = ProcessCluster.start(
+                directory.resolve("cluster"),
+                "--coordinators=1",
+                "--workers=1",
+                "--budget=12",
+                "--repository=" + newRemote.getUrl(),
+                "--build-command=sh '" + script + "'",
+                "--sandbox-write=" + farm)) {
+            QueueClient newClient = newCluster.createClient();
+            browser.signIn(ClientConfig.load(directory.resolve("cluster/client.yaml")));
+            submitAndWaitForBuild(newClient, newRemote, "earlier", BuildDetail.Result.PASSED);
+            browser.openChange("earlier");
+            browser.waitForText(".banner", "Landed");
+            submitAndWaitForBuild(newClient, newRemote, "defect", BuildDetail.Result.FAILED);
+            // The planner would hold any other suspect after a few build durations, and so end the wait.
+            newClient.getControls().setChangeUrgent("defect", true);
+            submitAndWaitForBuild(newClient, newRemote, "valid", BuildDetail.Result.PASSED);
+
+            browser.openChange("valid");
+            browser.waitForText("main", "It waits for 1 unresolved dependency", "no estimate yet");
+
+            Files.createFile(farm.resolve("released"));
+            browser.waitForText(".banner", "Landed");
+        }
+    }
+
+    private static void submitAndWaitForBuild(
+            QueueClient queue, TestRemote repository, String id, BuildDetail.Result result) throws IOException {
+        repository.createBranch(id, Map.of("t0/" + id, "text\n"));
+        queue.submitBranch(new BranchSubmitRequest(id, id));
+        ProcessCluster.waitUntil(
+                "a build of " + id + " with the result " + result,
+                () -> queue.getChange(id).builds().stream().anyMatch(build -> build.result() == result));
     }
 
     /** Submits a change of a target that no earlier change affects, and returns its id. */
