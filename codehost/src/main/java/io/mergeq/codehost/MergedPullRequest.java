@@ -1,6 +1,8 @@
 package io.mergeq.codehost;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -10,10 +12,12 @@ import java.util.stream.Stream;
 /**
  * A pull request that the host has merged.
  *
- * @param commitSubjects the first lines of its commits' messages; it sends a request
+ * @param commits its commits as they were before the merge; it sends a request
  */
-public record MergedPullRequest(
-        long number, String url, String title, String author, Supplier<List<String>> commitSubjects) {
+public record MergedPullRequest(long number, String url, String title, String author, Supplier<List<Commit>> commits) {
+    /** A commit of the pull request. A rebase keeps its {@code firstLine} and its {@code authorTime}. */
+    public record Commit(String id, String firstLine, Instant authorTime) {}
+
     /**
      * Returns the element of {@code pulls} whose merge ended with {@code commit}. Gitea and GitHub have the same fields.
      *
@@ -29,10 +33,21 @@ public record MergedPullRequest(
                         pull.path("title").asText(),
                         pull.at("/user/login").asText(),
                         () -> pageReader.apply("/pulls/" + pull.path("number").asLong() + "/commits").stream()
-                                .flatMap(node -> node.at("/commit/message")
-                                        .asText()
-                                        .lines()
-                                        .limit(1))
+                                .map(MergedPullRequest::parseCommit)
                                 .toList()));
+    }
+
+    private static Commit parseCommit(JsonNode node) {
+        JsonNode date = node.at("/commit/author/date");
+        return new Commit(
+                node.path("sha").asText(),
+                node.at("/commit/message")
+                        .asText()
+                        .strip()
+                        .lines()
+                        .findFirst()
+                        .orElse("")
+                        .strip(),
+                date.isTextual() ? OffsetDateTime.parse(date.asText()).toInstant() : Instant.EPOCH);
     }
 }

@@ -3,6 +3,7 @@ package io.mergeq.coordinator.shadow;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.MergeLookup;
 import io.mergeq.codehost.MergedPullRequest;
@@ -16,7 +17,10 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +32,26 @@ final class MergeHistory {
     /** A host records a merge after it has moved the branch. A commit without one counts as a direct push only after this time. */
     private static final Duration MERGE_RECORD_TIMEOUT = Duration.ofSeconds(10);
 
-    private static final int COMMIT_FIELD_COUNT = 4;
+    private static final int COMMIT_FIELD_COUNT = 6;
 
     /** Bounds the requests for one directly pushed merge commit. */
     private static final int MAX_SEARCH_DEPTH = 20;
 
-    private record Commit(String id, List<String> parents, String author, String subject) {}
+    /** Git's {@code subject} is the whole first paragraph of the message. */
+    private record Commit(
+            String id, List<String> parents, String author, String subject, Instant authorTime, String firstLine) {
+        Commit withFirstParent(String parent) {
+            List<String> reordered = Stream.concat(Stream.of(parent), parents.stream())
+                    .distinct()
+                    .toList();
+            return new Commit(id, reordered, author, subject, authorTime, firstLine);
+        }
+
+        boolean isRebaseOf(MergedPullRequest.Commit original) {
+            return id.equals(original.id())
+                    || (firstLine.equals(original.firstLine()) && authorTime.equals(original.authorTime()));
+        }
+    }
 
     private final Mirror mirror;
     private final MergeLookup host;
@@ -89,7 +107,7 @@ final class MergeHistory {
 
     /**
      * Returns the commits through which the mainline moved from {@code knownCommit} to {@code tip}, each with its predecessor as
-     * its first parent. After {@code git pull} and a push, that predecessor is git's second parent.
+     * its first parent. After {@code git pull} and a push or a fast-forward, that predecessor is git's second parent.
      */
     private List<Commit> tracePath(String knownCommit, String tip) throws GitException {
         Map<String, Commit> descendants = Maps.uniqueIndex(readCommits(knownCommit + ".." + tip), Commit::id);
@@ -98,21 +116,34 @@ final class MergeHistory {
             List<String> candidates = commit.parents().stream()
                     .filter(parent -> parent.equals(knownCommit) || descendants.containsKey(parent))
                     .toList();
-            String predecessor = candidates.size() > 1
-                            && host.findMergedPullRequest(commit.id()).isEmpty()
-                            && hasFormerTip(candidates.get(1), candidates.get(0))
+            String predecessor = candidates.size() > 1 && followsSecondParent(commit, candidates, path)
                     ? candidates.get(1)
                     : candidates.get(0);
-            path.add(new Commit(
-                    commit.id(),
-                    Stream.concat(Stream.of(predecessor), commit.parents().stream())
-                            .distinct()
-                            .toList(),
-                    commit.author(),
-                    commit.subject()));
+            path.add(commit.withFirstParent(predecessor));
             commit = descendants.get(predecessor);
         }
         return Lists.reverse(path);
+    }
+
+    /** Returns whether the mainline was at the second of {@code parents}. {@code laterCommits} follow {@code merge}, newest first. */
+    private boolean followsSecondParent(Commit merge, List<String> parents, List<Commit> laterCommits)
+            throws GitException {
+        Optional<MergedPullRequest> merged = host.findMergedPullRequest(merge.id());
+        Set<String> ownIds = merged
+                .or(() -> Lists.reverse(laterCommits).stream()
+                        .limit(MAX_SEARCH_DEPTH)
+                        .flatMap(later -> host.findMergedPullRequest(later.id()).stream())
+                        .findFirst())
+                .stream()
+                .flatMap(pullRequest -> pullRequest.commits().get().stream())
+                .map(MergedPullRequest.Commit::id)
+                .collect(Collectors.toSet());
+        // A fast-forward adds the merges that updated the pull request. Its commits exclude those that the mainline
+        // had.
+        if (ownIds.contains(merge.id())) {
+            return ownIds.contains(parents.get(0)) && !ownIds.contains(parents.get(1));
+        }
+        return merged.isEmpty() && hasFormerTip(parents.get(1), parents.get(0));
     }
 
     /** Returns whether a pull request's merge is among the first-parent ancestors of {@code side} that {@code otherSide} lacks. */
@@ -126,10 +157,16 @@ final class MergeHistory {
 
     private List<Commit> readCommits(String range) throws GitException {
         List<String> fields = mirror.getGit()
-                .runCommand("log", "-z", "--ancestry-path", "--format=%H%x00%P%x00%an <%ae>%x00%s", range)
+                .runCommand("log", "-z", "--ancestry-path", "--format=%H%x00%P%x00%an <%ae>%x00%s%x00%at%x00%B", range)
                 .splitFields();
         return Lists.partition(fields, COMMIT_FIELD_COUNT).stream()
-                .map(row -> new Commit(row.get(0), List.of(row.get(1).split(" ")), row.get(2), row.get(3)))
+                .map(row -> new Commit(
+                        row.get(0),
+                        List.of(row.get(1).split(" ")),
+                        row.get(2),
+                        row.get(3),
+                        Instant.ofEpochSecond(Objects.requireNonNullElse(Longs.tryParse(row.get(4)), 0L)),
+                        row.get(5).strip().lines().findFirst().orElse("").strip()))
                 .toList();
     }
 
@@ -168,14 +205,20 @@ final class MergeHistory {
     /** Returns how many trailing {@code earlierCommits} a rebase or a fast-forward added together with {@code lastCommit}. */
     private static int countRebasedCommits(
             List<Commit> earlierCommits, Commit lastCommit, MergedPullRequest pullRequest) {
-        if (earlierCommits.isEmpty() || lastCommit.parents().size() > 1) {
+        if (earlierCommits.isEmpty()) {
             return 0;
         }
-        List<String> subjects = pullRequest.commitSubjects().get();
-        // Git's subject is the whole first paragraph.
+        List<MergedPullRequest.Commit> originals = pullRequest.commits().get();
+        // A squash has a new author time. A template can replace the message of the last commit of a rebase.
+        if (originals.stream()
+                .noneMatch(original -> original.id().equals(lastCommit.id())
+                        || (lastCommit.parents().size() == 1
+                                && original.authorTime().equals(lastCommit.authorTime())))) {
+            return 0;
+        }
         return (int) Lists.reverse(earlierCommits).stream()
-                .takeWhile(commit -> subjects.stream().map(String::strip).anyMatch(commit.subject()::startsWith))
-                .limit(Math.max(0, subjects.size() - 1))
+                .takeWhile(commit -> originals.stream().anyMatch(commit::isRebaseOf))
+                .limit(originals.size() - 1)
                 .count();
     }
 

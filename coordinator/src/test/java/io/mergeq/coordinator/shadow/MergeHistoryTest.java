@@ -15,10 +15,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MergeHistoryTest {
@@ -44,8 +46,9 @@ class MergeHistoryTest {
     @Test
     void rebasedCommitsAreOneMergeAndAnEarlierDirectPushIsAnother() throws IOException {
         String direct = pushCommit("direct");
-        pushCommit("first");
-        String last = recordMerge(pushCommit("second"), "first", "second");
+        pushCommit("first", 1);
+        String last = recordMerge(
+                pushCommit("templated", 2), createOriginal("a", "first", 1), createOriginal("b", "second", 2));
 
         assertThat(pollMerges(start).orElseThrow())
                 .extracting(MainlineMerge::baseCommit, MainlineMerge::commit, merge -> merge.pullRequest() != null)
@@ -59,7 +62,7 @@ class MergeHistoryTest {
     void commitWaitsForTheHostsRecordBeforeItCountsAsADirectPush() throws IOException {
         String late = pushCommit("late");
         assertThat(pollMerges(start).orElseThrow()).isEmpty();
-        recordMerge(late, "late");
+        recordMerge(late);
         pushCommit("first");
         String direct = pushCommit("second");
 
@@ -104,6 +107,45 @@ class MergeHistoryTest {
                 .containsExactly(pushed);
     }
 
+    @ParameterizedTest
+    @CsvSource({"Fix the script, 1, 2", "Fix, 3, 2", "Fix, 1, 4"})
+    void directPushWithASimilarSubjectIsNoPartOfAPullRequest(String subject, long pushTimeS, long mergeTimeS)
+            throws IOException {
+        String direct = pushCommit(subject, pushTimeS);
+        String last = recordMerge(
+                pushCommit("Review", mergeTimeS), createOriginal("a", "Fix", 1), createOriginal("b", "Review", 2));
+
+        assertThat(pollMerges(start).orElseThrow())
+                .extracting(MainlineMerge::commit)
+                .containsExactly(direct, last);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void fastForwardOfAnUpdatedBranchFollowsTheFormerTip(boolean followsPullRequest, boolean hasLaterCommit)
+            throws IOException {
+        String formerTip = pushCommit("earlier");
+        if (followsPullRequest) {
+            recordMerge(formerTip);
+        }
+        String own =
+                remote.createBranch("notes", start, Map.of("notes", "text")).commit();
+        remote.checkOutRevision(own);
+        remote.getCloneGit().runCommand("merge", "--no-ff", "--no-commit", formerTip);
+        String update = remote.commitAndPush(TestRemote.MAINLINE, "Merge branch main");
+        String head = hasLaterCommit ? pushCommit("later") : update;
+        recordMerge(
+                head,
+                Stream.of(own, update, head)
+                        .distinct()
+                        .map(id -> createOriginal(id, "", 0))
+                        .toArray(MergedPullRequest.Commit[]::new));
+
+        assertThat(pollMerges(start).orElseThrow())
+                .extracting(MainlineMerge::baseCommit, MainlineMerge::commit)
+                .containsExactly(tuple(start, formerTip), tuple(formerTip, head));
+    }
+
     private Optional<List<MainlineMerge>> pollMerges(String commit) throws IOException {
         now = now.plus(POLL_INTERVAL);
         return history.listMerges(commit);
@@ -114,10 +156,21 @@ class MergeHistoryTest {
         return remote.commitAndPush(TestRemote.MAINLINE, subject);
     }
 
-    private String recordMerge(String commit, String... subjects) {
+    /** Commits {@code subject} with the given author time, and pushes it to the mainline. */
+    private String pushCommit(String subject, long authorTimeS) throws IOException {
+        remote.getCloneGit().runCommand("commit", "--allow-empty", "--date=@" + authorTimeS + " +0000", "-m", subject);
+        remote.getCloneGit().runCommand("push", remote.getUrl(), "HEAD:refs/heads/" + TestRemote.MAINLINE);
+        return remote.resolveRevision(TestRemote.MAINLINE);
+    }
+
+    private static MergedPullRequest.Commit createOriginal(String id, String subject, long authorTimeS) {
+        return new MergedPullRequest.Commit(id, subject, Instant.ofEpochSecond(authorTimeS));
+    }
+
+    private String recordMerge(String commit, MergedPullRequest.Commit... originals) {
         pullRequestsByCommit.put(
                 commit,
-                new MergedPullRequest(pullRequestsByCommit.size() + 1, "", "Title", "ada", () -> List.of(subjects)));
+                new MergedPullRequest(pullRequestsByCommit.size() + 1, "", "Title", "ada", () -> List.of(originals)));
         return commit;
     }
 }

@@ -299,7 +299,9 @@ class GitHubClientIT {
         MergedPullRequest merged = client.findMergedPullRequest(mergeCommit).orElseThrow();
 
         assertThat(merged.number()).isEqualTo(number);
-        assertThat(merged.commitSubjects().get()).containsExactly("Title");
+        assertThat(merged.commits().get())
+                .map(MergedPullRequest.Commit::firstLine)
+                .containsExactly("Title");
         assertThat(client.findMergedPullRequest(commit)).isEmpty();
 
         server.editModel(model -> model.settings.omitsMergeCommit = true);
