@@ -76,6 +76,11 @@ public record CodeHostConfig(
                 type, url, repository, label, publicUrl, webhookSecret, pollInterval, newCredentials, signIn, mode);
     }
 
+    CodeHostConfig withPublicUrl(URI newUrl) {
+        return new CodeHostConfig(
+                type, url, repository, label, newUrl, webhookSecret, pollInterval, credentials, signIn, mode);
+    }
+
     /** Returns the root of the REST API, without a trailing slash. */
     public URI getApiUrl() {
         if (type == Type.GITEA) {

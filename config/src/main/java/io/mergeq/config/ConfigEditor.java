@@ -22,8 +22,9 @@ public record ConfigEditor(Path file) {
     /** No worker has this name, so it replaces the name or host name of a file without becoming a difference. */
     private static final Optional<String> PLACEHOLDER_NAME = Optional.of("");
 
-    /** Edits a coordinator's file. */
+    /** Edits a coordinator's file. A {@code public_url} that names a removed coordinator moves to the first of {@code peers}. */
     public void setPeers(List<Peer> peers) throws IOException {
+        updateCoordinator(config -> movePublicUrl(config, peers));
         writeDifference(file, convertPeers(CoordinatorConfig.load(file).peers()), convertPeers(peers));
     }
 
@@ -74,6 +75,18 @@ public record ConfigEditor(Path file) {
     /** Edits a users file. */
     public void setUsers(List<User> users) throws IOException {
         writeDifference(file, UsersFile.toYaml(UsersFile.load(file)), UsersFile.toYaml(users));
+    }
+
+    private static CoordinatorConfig movePublicUrl(CoordinatorConfig config, List<Peer> peers) {
+        List<URI> formerUrls = config.peers().stream().map(config::getHttpUrl).toList();
+        List<URI> urls = peers.stream().map(config::getHttpUrl).toList();
+        return config.repository()
+                .flatMap(repository -> repository
+                        .codeHost()
+                        .filter(host -> formerUrls.contains(host.publicUrl()) && !urls.contains(host.publicUrl()))
+                        .map(host -> repository.withCodeHost(host.withPublicUrl(urls.get(0)), repository.landing())))
+                .map(config::withRepository)
+                .orElse(config);
     }
 
     private static YamlDocument convertPeers(List<Peer> peers) {

@@ -252,6 +252,41 @@ class ClusterCommandTest {
         assertThat(editor.listTrustFiles(false)).containsExactly(bundle);
     }
 
+    @ParameterizedTest
+    @CsvSource({"a.invalid, b.invalid", "c.invalid, c.invalid", "balancer.invalid, balancer.invalid"})
+    void publicUrlMovesOnlyFromARemovedCoordinator(String publicHost, String expectedHost) throws IOException {
+        runClusterCommand("init", "a.invalid", "b.invalid", "c.invalid").assertSuccess();
+        for (int number = 1; number <= 3; number++) {
+            Path file = root.resolve("coordinator-" + number + "/coordinator.yaml");
+            Files.writeString(
+                    file,
+                    """
+
+                    repository:
+                      url: /repository.git
+                      code_host: {type: gitea, url: 'https://gitea.invalid', repository: a/b, public_url: 'https://%s:%d', webhook_secret: %3$s, token: %3$s}
+                    """.formatted(
+                            publicHost,
+                            CoordinatorConfig.load(file).getSelf().httpAddress().port(),
+                            Token.generate().value()),
+                    StandardOpenOption.APPEND);
+        }
+        List<String> removedNames = List.of("coordinator-1");
+        CoordinatorEditor editor = new CoordinatorEditor(new ClusterDirectory(root));
+
+        editor.addCoordinator(editor.defineCoordinator("d.invalid", Optional.empty(), removedNames), removedNames);
+
+        assertThat(Stream.of(2, 3, 4))
+                .map(number -> CoordinatorConfig.load(root.resolve("coordinator-" + number + "/coordinator.yaml")))
+                .map(config -> config.repository()
+                        .orElseThrow()
+                        .codeHost()
+                        .orElseThrow()
+                        .publicUrl()
+                        .getHost())
+                .containsOnly(expectedHost);
+    }
+
     @Test
     void userCommandsKeepCommentsAndSymbolicLinks() throws IOException {
         runClusterCommand("init", "a.invalid").assertSuccess();
