@@ -24,6 +24,13 @@ record MergeCompleter(
         if (!pullRequest.open() && StatusReporter.showsCompletedLanding(pullRequest)) {
             return true;
         }
+        if (pullRequest.open()
+                && rules.targetsDefaultBranch(pullRequest)
+                && queue.getRepository().lacksLanding(pullRequest.base().commit(), landedCommit)) {
+            throw new CodeHostException("pull request " + pullRequest.number()
+                    + " stays open while the code host lacks commit " + landedCommit
+                    + "; if that lasts, repository.url and code_host name different repositories");
+        }
         try {
             if (pullRequest.open()) {
                 // This comes first: the host's record of the branch ends with the merge, so later approvals against it

@@ -23,6 +23,9 @@ public interface PullRequestRepository {
     /** Returns whether {@code commit} is an ancestor of the mainline's present tip. */
     boolean isOnMainline(String commit);
 
+    /** Returns whether the mainline has the commit {@code landing}, but the history of {@code hostTip} does not. */
+    boolean lacksLanding(String hostTip, String landing);
+
     /** Returns the paths that change {@code id} modifies. */
     List<String> listOwnPaths(ChangeId id);
 

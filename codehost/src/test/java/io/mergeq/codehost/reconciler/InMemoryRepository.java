@@ -27,6 +27,7 @@ final class InMemoryRepository implements PullRequestRepository {
 
     boolean inspected = true;
     boolean reverted;
+    boolean copied;
     Instant landingTime = Instant.MAX;
 
     @Override
@@ -54,6 +55,11 @@ final class InMemoryRepository implements PullRequestRepository {
     @Override
     public boolean isOnMainline(String commit) {
         return mainlineCommits.contains(commit);
+    }
+
+    @Override
+    public boolean lacksLanding(String hostTip, String landing) {
+        return copied;
     }
 
     @Override

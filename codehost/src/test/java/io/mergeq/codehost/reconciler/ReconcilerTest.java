@@ -170,6 +170,20 @@ class ReconcilerTest {
     }
 
     @Test
+    void landingOnACopyOfTheRepositoryLeavesThePullRequestAndItsBranch() {
+        queue.resolveChange(FIRST, LANDED);
+        queue.repository.copied = true;
+        int writeCount = host.writeCount;
+        assertThatThrownBy(() -> reconcileAfterFailover(1)).hasMessageContaining("different repositories");
+        assertThat(host.writeCount).isEqualTo(writeCount);
+        assertThat(queue.repository.deletedBranches).isEmpty();
+
+        queue.repository.copied = false;
+        reconcileAfterFailover(1);
+        assertThat(pullRequest.open).isFalse();
+    }
+
+    @Test
     void childIsCancelledIfItsParentLeftTheQueueDuringItsSubmission() {
         openChild(false);
         queue.cancelChange(FIRST, "mei");

@@ -99,6 +99,12 @@ public final class MirroredPullRequestRepository implements PullRequestRepositor
     }
 
     @Override
+    public boolean lacksLanding(String hostTip, String landing) {
+        return !runTask(() -> mirror.tryFetchCommits(List.of(hostTip, landing)) && mirror.isAncestor(landing, hostTip))
+                && isOnMainline(landing);
+    }
+
+    @Override
     public List<String> listOwnPaths(ChangeId id) {
         return loadPaths(List.of(id), () -> diffs.listOwnPaths(fetchChange(id)));
     }

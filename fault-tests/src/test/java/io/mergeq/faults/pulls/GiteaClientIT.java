@@ -205,6 +205,19 @@ class GiteaClientIT extends AbstractResponseFaultIT {
     }
 
     @Test
+    void tipOfTheBaseIsCurrentEvenIfGiteaMissesThePush() throws IOException {
+        repository.runGit("push", gitea.getPushUrl(AUTHOR), "main:refs/heads/advanced");
+        repository.createCommit("behind", repository.getInitialCommit(), Map.of("behind", "text"));
+        repository.runGit("push", gitea.getPushUrl(AUTHOR), "behind");
+        long number = gitea.openPullRequest(AUTHOR, "behind", "advanced", "Behind");
+        String tip = repository.createCommit("advanced", repository.getInitialCommit(), Map.of("advanced", "text"));
+        gitea.setHooksEnabled(false, "post-receive");
+        repository.runGit("push", gitea.getPushUrl(AUTHOR), "advanced");
+        gitea.setHooksEnabled(true, "post-receive");
+        assertThat(readPullRequest(createClient(), number).base().commit()).isEqualTo(tip);
+    }
+
+    @Test
     void requestedReviewerMustApproveTheLatestCommit() throws IOException {
         String owner = TestHost.WRITERS.get(2);
         long number = openPullRequest("owned", true);
