@@ -1,7 +1,9 @@
 package io.mergeq.worker;
 
+import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.loop.EventLoop;
 import java.util.function.Consumer;
 
@@ -17,6 +19,12 @@ final class JobExecutor implements BuildExecutor {
     private final Runnable beforeLastReport;
     private final Runnable onLimitReached;
     private EventLoop.Timer idleTimer = () -> {};
+
+    /**
+     * The idle timeout after the first failed or lost check since the last passed build. Checks would otherwise keep a job on a
+     * broken machine alive, and its slot would never go to another machine.
+     */
+    private long recoveryDeadlineMs = Long.MAX_VALUE;
 
     JobExecutor(
             EventLoop loop,
@@ -38,7 +46,12 @@ final class JobExecutor implements BuildExecutor {
     public RunningBuild startBuild(BuildRequest request, long deadlineMs, Consumer<BuildReport> onStopped) {
         idleTimer.cancel();
         return delegate.startBuild(request, deadlineMs, report -> {
-            long remainingMs = lastStartAtMs - loop.getNowMs();
+            if (report.result() == BuildResult.PASSED) {
+                recoveryDeadlineMs = Long.MAX_VALUE;
+            } else if (request.kind() == BuildKind.MAINLINE_CHECK && report.result() != BuildResult.CANCELLED) {
+                recoveryDeadlineMs = Math.min(recoveryDeadlineMs, loop.getNowMs() + idleTimeoutMs);
+            }
+            long remainingMs = Math.min(lastStartAtMs, recoveryDeadlineMs) - loop.getNowMs();
             if (remainingMs <= 0) {
                 beforeLastReport.run();
             }
