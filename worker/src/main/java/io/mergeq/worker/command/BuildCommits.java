@@ -12,6 +12,9 @@ import java.util.List;
  * @param isCheck whether the head was left out, so that the command must run as in a check of the mainline
  */
 record BuildCommits(String mainline, String base, String tip, boolean isCheck) {
+    /** Limits the list of files that a build reads from a diff, because all slots share the worker's heap. */
+    static final int MAX_DIFF_BYTES = 1 << 20;
+
     BuildCommits(String mainline, String base, String tip) {
         this(mainline, base, tip, false);
     }

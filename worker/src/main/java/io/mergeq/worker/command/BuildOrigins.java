@@ -1,13 +1,14 @@
 package io.mergeq.worker.command;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
+import io.mergeq.git.OutputLimitException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -20,6 +21,12 @@ final class BuildOrigins {
     /** Bounds the search after a worker was idle for long. A layer that landed earlier than that is not merged. */
     private static final int MAX_COMMIT_COUNT = 5_000;
 
+    /** The mainline's versions over this limit count as absent, so that the layers from before them are not merged. */
+    private static final int MAX_RANGE_BYTES = 4 * BuildCommits.MAX_DIFF_BYTES;
+
+    /** Replaces the versions of a diff over {@link BuildCommits#MAX_DIFF_BYTES}. No commit has it, so it never lands. */
+    private static final String UNKNOWN_VERSION = "unknown";
+
     private static final List<String> RAW_OPTIONS =
             List.of("--raw", "--no-abbrev", "--no-renames", "--no-color", "--ignore-submodules=none", "-r");
 
@@ -27,7 +34,8 @@ final class BuildOrigins {
     private final String mainlineCommit;
     private final ApplyResult applied;
     private final List<String> ownOrigin = new ArrayList<>();
-    private final Map<String, Set<String>> versionsByRange = new HashMap<>();
+    private final Cache<String, Set<String>> versionsByRange =
+            CacheBuilder.newBuilder().softValues().build();
 
     BuildOrigins(Git git, String mainlineCommit, ApplyResult applied) {
         this.git = git;
@@ -37,10 +45,15 @@ final class BuildOrigins {
 
     List<String> getOrigin() throws GitException {
         if (ownOrigin.isEmpty()) {
-            Set<String> versions =
-                    parseVersions(git.runUnchecked("", addRawOptions("diff-tree", mainlineCommit, applied.tip()))
-                            .requireSuccess()
-                            .output());
+            Set<String> versions;
+            try {
+                versions = parseVersions(git.withOutputLimit(BuildCommits.MAX_DIFF_BYTES)
+                        .runUnchecked("", addRawOptions("diff-tree", mainlineCommit, applied.tip()))
+                        .requireSuccess()
+                        .output());
+            } catch (OutputLimitException e) {
+                versions = Set.of(UNKNOWN_VERSION);
+            }
             ownOrigin.add(mainlineCommit);
             ownOrigin.addAll(versions);
         }
@@ -71,11 +84,17 @@ final class BuildOrigins {
     /** Returns the versions that the commits after {@code start} wrote, or none if the mirror has lost that commit. */
     private Set<String> readVersions(String start, String end) throws GitException {
         String range = start + ".." + end;
-        Set<String> versions = start.equals(end) ? Set.of() : versionsByRange.get(range);
+        Set<String> versions = start.equals(end) ? Set.of() : versionsByRange.getIfPresent(range);
         if (versions == null) {
             List<String> arguments =
                     addRawOptions("log", "--first-parent", "--format=", "--max-count=" + MAX_COMMIT_COUNT, range);
-            versions = parseVersions(git.runUnchecked("", arguments).output());
+            try {
+                versions = parseVersions(git.withOutputLimit(MAX_RANGE_BYTES)
+                        .runUnchecked("", arguments)
+                        .output());
+            } catch (OutputLimitException e) {
+                versions = Set.of();
+            }
             versionsByRange.put(range, versions);
         }
         return versions;

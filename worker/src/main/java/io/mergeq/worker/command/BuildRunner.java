@@ -16,6 +16,7 @@ import io.mergeq.git.GitException;
 import io.mergeq.git.LegacyRestorer;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
+import io.mergeq.git.OutputLimitException;
 import io.mergeq.git.landing.JobFile;
 import java.io.IOException;
 import java.time.Duration;
@@ -152,14 +153,26 @@ final class BuildRunner {
         if (failure != null) {
             return failure.toBuildReport();
         }
-        Set<ChangeId> diverged = ModifiedPaths.findDivergedChanges(mirror.getGit(), request, applied.commits());
-        if (!diverged.isEmpty()) {
-            log.writeNote("these changes modify other paths than at their submission: " + diverged);
-        }
+        boolean mayHaveDiverged = mayHaveDivergedChange(request, applied, log);
         BuildReport report = buildCommit(request, workspace, applied, control, log);
         // A named target would attribute the failure to the head, although a diverged dependency may have broken it.
         return restorer.amendReport(
-                request, diverged.isEmpty() ? report : createReport(report.result(), report.message()));
+                request, mayHaveDiverged ? createReport(report.result(), report.message()) : report);
+    }
+
+    private boolean mayHaveDivergedChange(BuildRequest request, ApplyResult applied, BoundedLog log)
+            throws IOException {
+        try {
+            Set<ChangeId> diverged = ModifiedPaths.findDivergedChanges(
+                    mirror.getGit().withOutputLimit(BuildCommits.MAX_DIFF_BYTES), request, applied.commits());
+            if (!diverged.isEmpty()) {
+                log.writeNote("these changes modify other paths than at their submission: " + diverged);
+            }
+            return !diverged.isEmpty();
+        } catch (OutputLimitException e) {
+            log.writeNote("the changes modify too many files for this build to report failed targets");
+            return true;
+        }
     }
 
     private BuildReport buildCommit(

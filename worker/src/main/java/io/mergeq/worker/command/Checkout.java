@@ -187,7 +187,11 @@ final class Checkout {
 
     /** Git does not rewrite an unchanged file whose attributes, such as its line endings, have changed. */
     private boolean changesAttributes(String commit) throws IOException {
-        return git.runCommand("diff-tree", "-r", "-z", "--name-only", "HEAD", commit, "--").splitFields().stream()
+        return git
+                .withOutputLimit(BuildCommits.MAX_DIFF_BYTES)
+                .runCommand("diff-tree", "-r", "-z", "--name-only", "HEAD", commit, "--")
+                .splitFields()
+                .stream()
                 .anyMatch(path -> ("/" + path).endsWith("/.gitattributes"));
     }
 

@@ -51,7 +51,7 @@ final class HintFinder {
     private int blameCount;
 
     private HintFinder(Git git, String mainlineCommit, List<String> commits) {
-        this.git = git.withTimeout(GIT_TIMEOUT);
+        this.git = git.withTimeout(GIT_TIMEOUT).withOutputLimit(BuildCommits.MAX_DIFF_BYTES);
         this.mainlineCommit = mainlineCommit;
         this.commits = commits;
     }

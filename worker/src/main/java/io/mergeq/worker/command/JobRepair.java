@@ -5,6 +5,7 @@ import io.mergeq.config.shell.ShellScript;
 import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
+import io.mergeq.git.OutputLimitException;
 import io.mergeq.git.landing.JobFile;
 import java.util.List;
 import java.util.Optional;
@@ -31,19 +32,20 @@ record JobRepair(Optional<String> command) {
 
     /** Returns the repair of {@code job} that the head of {@code commits} makes, if it is one. */
     static Optional<JobRepair> findRepair(Git git, BuildCommits commits, RequiredJob job) throws GitException {
-        List<String> paths = git.runCommand("diff-tree", "-r", "-z", "--name-only", commits.base(), commits.tip(), "--")
-                .splitFields();
-        if (!paths.equals(List.of(JobFile.PATH))) {
-            return Optional.empty();
-        }
         Optional<String> command;
         try {
+            List<String> paths = git.withOutputLimit(BuildCommits.MAX_DIFF_BYTES)
+                    .runCommand("diff-tree", "-r", "-z", "--name-only", commits.base(), commits.tip(), "--")
+                    .splitFields();
+            if (!paths.equals(List.of(JobFile.PATH))) {
+                return Optional.empty();
+            }
             command = JobFile.loadJobs(git, commits.tip(), pattern -> true).stream()
                     .filter(edited ->
                             edited.name().equals(job.name()) && edited.labels().equals(job.labels()))
                     .map(RequiredJob::command)
                     .findFirst();
-        } catch (ConfigException e) {
+        } catch (ConfigException | OutputLimitException e) {
             return Optional.empty();
         }
         return command.equals(Optional.of(job.command())) ? Optional.empty() : Optional.of(new JobRepair(command));

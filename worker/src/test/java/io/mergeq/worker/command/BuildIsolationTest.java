@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.SandboxConfig;
+import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.testing.RequiresSandbox;
@@ -13,6 +14,7 @@ import io.mergeq.sandbox.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -89,6 +91,26 @@ class BuildIsolationTest {
         landChange(flaky);
 
         runBuild(createChange("test ! -e ~/partial"));
+    }
+
+    @Test
+    void changeOverTheDiffLimitIsBuiltWithoutAListOfItsFiles() throws IOException {
+        buildAndLand("touch ~/small");
+        String prefix = ("d".repeat(199) + "/").repeat(10);
+        Map<String, String> files = new HashMap<>(Map.of("wide", "touch ~/wide\n"));
+        for (int index = 0; index <= BuildCommits.MAX_DIFF_BYTES / prefix.length(); index++) {
+            files.put(prefix + index, "");
+        }
+        Change wide = new Change(remote.createBranch("wide", files), files);
+        Change failing = createChange("cp \"$MERGEQ_TARGETS_FILE\" \"$MERGEQ_FAILED_TARGETS_FILE\"; false");
+
+        runBuild(wide);
+        assertThat(fixture.startBuild(mainline, wide.branch(), failing.branch()).awaitReport())
+                .isEqualTo(new BuildReport(BuildResult.FAILED, List.of(), "the command exited with status 1"));
+        runBuild(createChange("test ! -e ~/wide -a ! -e " + prefix));
+        landChange(wide);
+        buildAndLand("test -e ~/small -a ! -e ~/wide -a -e " + prefix + "0; touch ~/later");
+        runBuild(createChange("test -e ~/later"));
     }
 
     @Test
