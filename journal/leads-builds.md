@@ -17,3 +17,5 @@ Models, as testers of release 0.4, left these suspicions untried.
 | Bazel: `--run_under` | With a label, every rule depends on it in the printed graph. A plain path in `.bazelrc` that a rule also owned affected only that rule, and now affects all. `BazelRecipeIT.buildOfAffectedTargetsFindsEveryBrokenFile` |
 | Bazel: `local_path_override` | Not any more. The module's files had no owner in the printed graph, so they affect all targets. Bazel's own modules were replaced by empty ones for that run |
 | Bazel: packages in submodules are hidden | Every build includes their rules, and a rule that needs one depends on `unknown-input`. Read, not run |
+
+A file with `*` in its name beside a nested module made the graph of the Maven and npm recipes invalid. It now has no owner, and so affects all targets (`RecipesIT.mavenModulesAreTargets`).

@@ -32,7 +32,8 @@ class Target:
 
 def list_own_paths(directory: Path, project_directories: set[Path]) -> list[str]:
     """Returns paths that cover `directory` except its nested projects. The root has none, so its files affect every target."""
-    if directory == Path("."):
+    # The same goes for a name with '*', which the graph cannot hold.
+    if directory == Path(".") or "*" in str(directory):
         return []
     if not any(directory in other.parents for other in project_directories):
         return [str(directory)]

@@ -54,6 +54,7 @@ class RecipesIT {
                         + "<executions><execution><goals><goal>run</goal></goals></execution></executions></plugin></plugins></build>");
         writePom("app", "app", formatDependency("text"));
         writePom("extra", "extra", "");
+        writeFile("libs/*.txt", "");
         writeFile("mvnw", "#!/bin/sh\nexec '" + CHECKOUT + "/mvnw' --offline \"$@\"\n");
         assertThat(directory.resolve("mvnw").toFile().setExecutable(true)).isTrue();
 
