@@ -104,6 +104,11 @@ record AmbiguityCheck(String text, Functions functions, AbandonedJobs abandonedJ
                     "a failure before the '|' would count as no match; write the output to a file and search that, or"
                             + " ignore such a failure with 'if COMMAND | grep ...; then ...; fi'");
         }
+        if (pipeline.negated() && pipeline.formatsMatches()) {
+            throw createError(
+                    pipeline.getEnd(),
+                    "'!' applies to the command after the '|', and not to the search; end the pipeline with 'grep'");
+        }
         if (guardsNext
                 && !handled
                 && !pipeline.isPredicate()
@@ -160,7 +165,7 @@ record AmbiguityCheck(String text, Functions functions, AbandonedJobs abandonedJ
                 .flatMap(body -> body.stream().limit(1))
                 .forEach(statement -> pipelines.add(statement.pipelines().get(0)));
         for (Pipeline pipeline : pipelines) {
-            if (pipeline.getLastCommand().bodies().isEmpty()
+            if (pipeline.getLastCommand().streamBlocks().findAny().isEmpty()
                     && text.substring(pipeline.start(), pipeline.getEnd()).contains("PIPESTATUS")) {
                 throw createError(
                         pipeline.getEnd(),

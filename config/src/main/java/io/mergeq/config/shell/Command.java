@@ -105,6 +105,19 @@ record Command(
         return hasName("shopt") && getArguments().containsAll(List.of("-s", "lastpipe"));
     }
 
+    boolean hasPipefailOption() {
+        List<String> arguments = getArguments();
+        int index = arguments.indexOf("pipefail");
+        return index > 0 && arguments.get(index - 1).startsWith("-");
+    }
+
+    boolean setsPipefail() {
+        return (hasName("set") && hasPipefailOption())
+                || (kind != Kind.SUBSHELL && bodies.stream().anyMatch(Statement::setsPipefail))
+                || nestedScript.stream()
+                        .anyMatch(script -> !script.startsShell() && Statement.setsPipefail(script.statements()));
+    }
+
     boolean exportsFunction() {
         return hasName("export", "declare", "typeset")
                 && getArguments().stream().anyMatch(word -> word.matches("-\\w*f\\w*"));

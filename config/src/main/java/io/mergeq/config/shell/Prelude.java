@@ -21,7 +21,7 @@ final class Prelude {
             mergeq_require_no_match() { while [ $# != 1 ]; do [ "$1" = 0 ] || return "$1"; shift; done; [ "$1" = 1 ]; };
             mergeq_check_search() {
               local mq_status=$? mq_element;
-              [[ ${!#} = 0 && -o pipefail ]] || return "$mq_status";
+              [[ ${*: -1} = 0 && -o pipefail ]] || return "$mq_status";
               for mq_element; do
                 [ "$mq_element" = 0 ] || {
                   echo "mergeq: a command failed before a search that matched; if that is expected, write { COMMAND || true; } | grep" >&2 || :;

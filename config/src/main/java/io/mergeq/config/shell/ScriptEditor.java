@@ -6,8 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Inserts calls of the {@link Prelude}'s functions into a script. It adds no line, so the line numbers in Bash's messages
@@ -17,10 +15,11 @@ final class ScriptEditor {
     /** Its last argument keeps the value of {@code $_}. */
     private static final String REPEAT_STATUS = "; mergeq_return $? \"$_\"";
 
+    /** After a success, this runs no command, and so keeps {@code PIPESTATUS}. */
+    private static final String REPEAT_FAILURE = "; case $? in (0) ;; (*) mergeq_return $? \"$_\";; esac";
+
     /** A word whose expansion has no side effect. */
     private static final Pattern REPEATABLE_WORD = Pattern.compile("[-\\w.:${}\"'@*#%/]+");
-
-    private static final Pattern PIPEFAIL_OPTION = Pattern.compile("-[a-zA-Z]*+\\s++pipefail");
 
     private final Map<Integer, String> prefixesByOffset = new HashMap<>();
     private final Map<Integer, String> suffixesByOffset = new HashMap<>();
@@ -30,8 +29,8 @@ final class ScriptEditor {
     /** A job that an earlier release accepted may have these. They are taken for servers. */
     private final AbandonedJobs abandonedJobs;
 
-    /** Whether the outermost script asks for that option itself. */
-    private final boolean setsPipefail;
+    /** Whether the script itself sets that option in the shell or subshell that is being edited. */
+    private boolean setsPipefail;
 
     private int insertedLength;
     private int substitutionDepth;
@@ -55,8 +54,7 @@ final class ScriptEditor {
 
     static String editScript(
             String text, List<Statement> statements, Functions functions, AbandonedJobs abandonedJobs) {
-        ScriptEditor editor = new ScriptEditor(
-                text, functions, abandonedJobs, PIPEFAIL_OPTION.matcher(text).find());
+        ScriptEditor editor = new ScriptEditor(text, functions, abandonedJobs, false);
         editor.editBlock(statements, Context.DEFAULT);
         Statement last = statements.get(statements.size() - 1);
         // If it is the only statement, a command that ran nothing would pass.
@@ -71,7 +69,10 @@ final class ScriptEditor {
     }
 
     private void editBlock(List<Statement> block, Context context) {
+        boolean outerSetsPipefail = setsPipefail;
+        setsPipefail |= Statement.setsPipefail(block);
         block.forEach(statement -> editStatement(statement, context));
+        setsPipefail = outerSetsPipefail;
     }
 
     private void editStatement(Statement statement, Context context) {
@@ -95,7 +96,11 @@ final class ScriptEditor {
         }
         // This turns "a && b" into "a; mergeq_return $? && b". Leading predicates remain conditions.
         for (Pipeline pipeline : pipelines.subList(requiredIndex, pipelines.size() - 1)) {
-            wrapRange(pipeline.start(), pipeline.getEnd(), "", formatRepetition(pipeline, context));
+            wrapRange(
+                    pipeline.start(),
+                    pipeline.getEnd(),
+                    "",
+                    text.contains("PIPESTATUS") ? REPEAT_FAILURE : REPEAT_STATUS);
         }
         int end = statement.getLastPipeline().getEnd();
         if (requiredIndex > unhandledIndex) {
@@ -107,17 +112,6 @@ final class ScriptEditor {
         if (statement.isBackground()) {
             editJob(statement);
         }
-    }
-
-    /** Returns the text that repeats the status of {@code pipeline}, and each element of {@code PIPESTATUS}. */
-    private String formatRepetition(Pipeline pipeline, Context context) {
-        boolean isWrapped = context.isCondition ? pipeline.searchesCommandOutput() : pipeline.negated();
-        if (isWrapped || pipeline.commands().size() == 1 || !text.contains("PIPESTATUS")) {
-            return REPEAT_STATUS;
-        }
-        return IntStream.range(0, pipeline.commands().size())
-                .mapToObj(index -> "mergeq_return \"${PIPESTATUS[" + index + "]}\"")
-                .collect(Collectors.joining(" | ", pipeline.negated() ? "; ! " : "; ", ""));
     }
 
     /** Turns {@code p && a} into {@code if p; then : && a; fi}, where {@code p} are the leading conditions. */
@@ -195,7 +189,7 @@ final class ScriptEditor {
         command.conditions().forEach(condition -> editBlock(condition, conditionContext));
         Context bodyContext = command.kind() == Command.Kind.FUNCTION_DEFINITION ? Context.DEFAULT : context;
         command.bodies().forEach(body -> editBlock(body, bodyContext));
-        command.nestedScript().ifPresent(script -> editNestedScript(script, context));
+        command.nestedScript().ifPresent(script -> editNestedScript(command, script, context));
         List<String> arguments = command.getArguments();
         boolean endsShell = command.hasName("exit") || (command.hasName("exec") && !arguments.isEmpty());
         if (endsShell) {
@@ -234,11 +228,15 @@ final class ScriptEditor {
         }
     }
 
-    private void editNestedScript(NestedScript script, Context context) {
+    private void editNestedScript(Command command, NestedScript script, Context context) {
         if (script.startsShell() && (script.kind() != NestedScript.Kind.BASH || script.isPortable())) {
             return;
         }
-        ScriptEditor editor = new ScriptEditor(script.text(), functions, abandonedJobs, setsPipefail);
+        ScriptEditor editor = new ScriptEditor(
+                script.text(),
+                functions,
+                abandonedJobs,
+                script.startsShell() ? command.hasPipefailOption() : setsPipefail);
         editor.editBlock(script.statements(), script.kind() == NestedScript.Kind.EVAL ? context : Context.DEFAULT);
         script.shell().ifPresent(shell -> {
             editor.wrapRange(0, 0, "set -o posix; " + Prelude.TEXT, "");

@@ -28,6 +28,13 @@ record Statement(List<Pipeline> pipelines, List<String> operators, int end) {
             return isPredicate()
                     && !commands.subList(0, commands.size() - 1).stream().allMatch(Command::isFilter);
         }
+
+        /** Returns whether it passes the output of {@code grep} to a filter whose status does not depend on a match. */
+        boolean formatsMatches() {
+            return !isPredicate()
+                    && (getLastCommand().isFilter() || getLastCommand().hasName("sort", "uniq", "tee", "wc"))
+                    && commands.stream().anyMatch(Command::isGrep);
+        }
     }
 
     /** The statements in {@code $(...)}, backquotes, {@code <(...)} or {@code >(...)}. The range excludes the brackets. */
@@ -49,6 +56,11 @@ record Statement(List<Pipeline> pipelines, List<String> operators, int end) {
         return streamCommands(block)
                 .flatMap(command -> Stream.concat(
                         Stream.of(command), command.streamBlocks().flatMap(Statement::streamAllCommands)));
+    }
+
+    /** Returns whether {@code block} sets the option {@code pipefail} of the shell that runs it. */
+    static boolean setsPipefail(List<Statement> block) {
+        return streamCommands(block).anyMatch(Command::setsPipefail);
     }
 
     Pipeline getLastPipeline() {

@@ -72,6 +72,10 @@ class ShellScriptTest {
                 "set -o pipefail; if ! failing 2>&1 | grep -v warning; then exit 1; fi",
                 "set -euo pipefail; if failing | grep -q 1; then exit 1; else echo clean; fi",
                 "set -o pipefail; if failing | grep -q 1; then :; else exit 1; fi",
+                "set -o pipefail; if failing | grep -q 1; then exit 1; fi",
+                "f() { if failing | grep -q 1; then :; fi; }; set -o pipefail; f",
+                "(set -o pipefail; if ! failing | grep -q 1; then :; fi)",
+                "true || true | cat && false; : ${PIPESTATUS[0]}",
                 "set -o pipefail; until failing | grep -v warning; do exit 1; done",
                 "bash -o pipefail -c 'if ! sh -c \"echo a; false\" | grep a; then exit 1; fi'",
                 "set +o pipefail; failing | cat && exit ${PIPESTATUS[0]}",
@@ -184,6 +188,13 @@ class ShellScriptTest {
                 "if failing | grep -q 1; then true; else false; fi",
                 "set -o pipefail; if passing | grep -q 1 && ! passing | grep absent; then true; else false; fi",
                 "set -o pipefail; if failing | grep -q absent; then false; fi",
+                "set -euo pipefail; if passing | grep -q 1; then true; else false; fi",
+                "(set -o pipefail); bash -o pipefail -c 'true; true'; if failing | grep -q 1; then true; else false; fi",
+                "set -o pipefail; bash -c 'if sh -c \"echo a; false\" | grep a; then true; else false; fi'",
+                "true || true | cat && value=${PIPESTATUS[*]}; test $value = 0",
+                "if false && ! true | cat && : ${PIPESTATUS[0]}; then false; fi",
+                "test \"$(set +o pipefail; false | cat && echo ${PIPESTATUS[0]})\" = 1",
+                "if passing | grep -q 1; then bash -c 'true | cat; exit ${PIPESTATUS[0]}'; fi",
                 "set -o pipefail; if ! { failing || true; } | grep -q 1; then false; fi",
                 "set -o pipefail; set +o pipefail; if ! failing | grep -q 1; then false; fi",
                 "set -o pipefail; if failing | grep -q 1; then false; fi || true",
@@ -275,6 +286,8 @@ class ShellScriptTest {
                 "(exit 75) && true\ntrue",
                 "value=$(exit 75)",
                 "echo $(exit 75)",
+                "(exit 75) && : ${PIPESTATUS[0]}; true",
+                "set -uo pipefail; if (echo a; exit 75) | grep a; then true; fi",
                 "(exit 75) & true & wait"
             })
     void keepsExitStatus(String command) throws Exception {
@@ -318,6 +331,7 @@ class ShellScriptTest {
     @CsvSource(delimiter = '@', quoteCharacter = '~', textBlock = """
             ! make test | grep -q FAIL @ write the output to a file
             if make | grep -v x; then exit ${PIPESTATUS[0]}; fi @ PIPESTATUS is not set
+            ! grep TODO missing file | head @ end the pipeline with 'grep'
             make test | grep -q FAIL && exit 1 @ write the output to a file
             for i in 1 2; do make test && break; done @ if COMMAND; then break; fi
             { make a; make b; } || exit 1 @ join its commands with '&&'
