@@ -1,15 +1,25 @@
-# Healthy workers are quarantined after an outage (open)
+# Healthy workers were quarantined after an outage
 
-A model found it in one of two replays of release 0.4. After the first fix, a replay of the same workload again quarantined one of four workers, 24 s after the outage. A check reinstated it 19 s later, and no valid change failed.
+A model found it in one of two replays of release 0.4. After the first fix, a replay of the same workload again quarantined one of four workers, 24 s after the outage.
 
 **Cause.** When an outage ends, 800 builds start at once. Those of defective changes fail long before any can pass, so each worker begins with a streak of unrelated failures.
+A trace showed that nearly each of those changes had failed on another worker too.
 
-**Fixed.** The first guess was real too: builds from the outage that failed after its end counted against their workers (`WorkerMonitorTest.buildsThatAnOutageFailsAfterItsEndCauseNoQuarantine`).
+**Fix.** A failure that the same change repeats on another worker is explained by its defect. It counts toward the limit of 15, but not toward the limit of 5 (`WorkerMonitor.isQuarantineDue`).
+The other worker must have passed since, or most workers must be failing, so that two broken workers do not explain each other's failures. No failure is dropped: each new one evaluates the whole streak.
+An earlier fix stopped counting the builds from an outage that fail after its end.
 
-**What failed.** Ignoring a failure while an earlier build still runs on its worker, and no build since that one has passed anywhere.
+The simulator, with its budget split over four workers, ran the reported workload on seeds 1 to 20:
 
-- Alone, it left 8 of 52 defective changes pending in `OutageRecognitionTest.manyDefectsAreNoOutageWhereBuildsNeverNameATarget`. They were built again together, and each round quarantined a worker and discarded their failures.
-  By reading, nothing bounds that cycle today either, but ten attempts in virtual time did not show it.
-- With a limit of two such discards for each change, the unit tests passed. A second reader rejected it, because a broken worker could then fail more than the promised five builds before its quarantine.
+| Rule | Quarantines after the outage | Others, nearly all at its start |
+| --- | --- | --- |
+| Before | 6 | 7 |
+| A limit of 15 while no change passes and most workers fail | 5 | 5 |
+| The fix | 0 | 0 |
 
-**Test.** `WorkerMonitorTest.earlyFailuresOfABurstCauseNoQuarantine` is expected to fail.
+**What failed.** The second row: builds from the outage still pass during the burst. Ignoring the failures that overtake a running build let a broken worker fail more than five builds,
+and left 8 of 52 defective changes pending in `OutageRecognitionTest.manyDefectsAreNoOutageWhereBuildsNeverNameATarget`.
+
+**What has no fix.** Five unrelated failures that no other worker repeats are also the results of a broken worker, which must be quarantined then. So are 15 of any kind. A check ends such a quarantine, and no change fails for it.
+
+**Tests.** `WorkerMonitorTest.failuresThatAllWorkersRepeatCauseAQuarantineOnlyAfterFifteen`, `failuresThatAWorkingWorkerRepeatsAreNotAmongTheFive` and `twoBrokenWorkersDoNotExplainEachOthersFailures`.

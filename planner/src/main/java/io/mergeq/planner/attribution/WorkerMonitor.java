@@ -17,6 +17,7 @@ import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.ChangeId;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,6 +52,9 @@ final class WorkerMonitor implements Monitor {
     /** The failures of one worker since its latest pass. */
     private static final class Streak {
         private int score;
+
+        /** The failed commands that have scored a point. */
+        private final List<BuildFailure> failedCommands = new ArrayList<>();
 
         /** The suspects of the failures that have scored. */
         private final Set<ChangeId> suspects = new HashSet<>();
@@ -205,12 +209,15 @@ final class WorkerMonitor implements Monitor {
                 && failure.getId().value() > lastOutageBuildId
                 && queue.getLedger().findSession(failure.build().getSpec().session()) != null) {
             Streak streak = streaks.computeIfAbsent(name, unused -> new Streak());
-
-            int pointCount = BuildFailure.hasFailedCommand(failure.build()) ? 1 : WORKER_ERROR_POINTS;
-            addPoints(
-                    streak,
-                    failure,
-                    streak.score < MAX_QUARANTINE_SCORE && addSuspects(streak, failure) ? pointCount : 0);
+            int pointCount = 0;
+            if (streak.score < MAX_QUARANTINE_SCORE && addSuspects(streak, failure)) {
+                boolean hasFailedCommand = BuildFailure.hasFailedCommand(failure.build());
+                pointCount = hasFailedCommand ? 1 : WORKER_ERROR_POINTS;
+                if (hasFailedCommand) {
+                    streak.failedCommands.add(failure);
+                }
+            }
+            addPoints(streak, failure, pointCount);
         }
     }
 
@@ -233,9 +240,48 @@ final class WorkerMonitor implements Monitor {
     /** A test of the worker repeats the build of a change, so the failure of a check only adds its points. */
     private void addPoints(Streak streak, BuildFailure failure, int pointCount) {
         streak.score += pointCount;
-        if (streak.score >= computeQuarantineScore() && failure.build().getKind() != BuildKind.MAINLINE_CHECK) {
+        if (isQuarantineDue(streak) && failure.build().getKind() != BuildKind.MAINLINE_CHECK) {
             candidates.put(failure.getWorkerKey(), failure);
         }
+    }
+
+    /**
+     * Defects fail a build sooner than it can pass, so when many builds start at once, every worker begins with a streak. A failure
+     * that a defect explains therefore counts only toward {@link #MAX_QUARANTINE_SCORE}.
+     */
+    private boolean isQuarantineDue(Streak streak) {
+        double minScore = computeQuarantineScore();
+        return streak.score >= MAX_QUARANTINE_SCORE
+                || (streak.score >= minScore
+                        && streak.score
+                                        - streak.failedCommands.stream()
+                                                .filter(failure -> !streak.contradictedBuilds.contains(failure.getId())
+                                                        && isRepeatedElsewhere(failure))
+                                                .count()
+                                >= minScore);
+    }
+
+    /** Returns whether the head of {@code failure} has failed alike on another worker, which does no worse than most. */
+    private boolean isRepeatedElsewhere(BuildFailure failure) {
+        return failure.build().getHead().getConclusiveBuilds().stream()
+                .filter(BuildFailure::hasFailedCommand)
+                .map(BuildFailure::of)
+                .filter(other -> !other.getWorkerName().equals(failure.getWorkerName())
+                        && Objects.equals(other.getJob(), failure.getJob())
+                        && other.hasSameSymptom(failure)
+                        && !attribution.getQuarantines().containsKey(other.getWorkerKey()))
+                .anyMatch(other -> !streaks.containsKey(other.getWorkerKey()) || doMostOtherWorkersFail(failure));
+    }
+
+    private boolean doMostOtherWorkersFail(BuildFailure failure) {
+        SlotLedger ledger = queue.getLedger();
+        List<String> otherKeys = ledger.streamActiveSessions()
+                .filter(session -> ledger.acceptsJob(session, failure.getJob()))
+                .map(session -> WorkerSession.createWorkerKey(session.workerName(), failure.getJob()))
+                .filter(key -> !key.equals(failure.getWorkerKey()))
+                .distinct()
+                .toList();
+        return 2 * otherKeys.stream().filter(streaks::containsKey).count() > otherKeys.size();
     }
 
     /** Assumes that the score of a healthy worker has a geometric distribution. */

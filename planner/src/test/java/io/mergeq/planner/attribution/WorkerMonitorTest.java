@@ -1,7 +1,6 @@
 package io.mergeq.planner.attribution;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.Transition;
@@ -85,9 +84,9 @@ class WorkerMonitorTest {
                 .noneMatch(AttributionCommand.QuarantineWorker.class::isInstance);
     }
 
-    /** An open bug: see journal/bug-healthy-workers-quarantined.md. */
+    /** These five failures may be those of defects, but a broken worker has the same results so far. */
     @Test
-    void earlyFailuresOfABurstCauseNoQuarantine() {
+    void earlyFailuresThatNoOtherWorkerRepeatsCauseAQuarantine() {
         applyCommand(new Control.SetBudget(10, "admin"));
         applyCommand(new Command.OpenSession(new SessionId("large"), "large", 10));
         IntStream.range(0, 10).forEach(index -> fundBuild("large"));
@@ -97,24 +96,76 @@ class WorkerMonitorTest {
             applyCommand(new Command.FinishBuild(build.getId(), build.getSpec().session(), FAILURE));
         }
 
-        List<Command> commands = attribution.planRound(0, /* includesAllMonitors= */ true);
-        assertThatThrownBy(() -> assertThat(commands).noneMatch(AttributionCommand.QuarantineWorker.class::isInstance))
-                .as("expected to fail")
-                .isInstanceOf(AssertionError.class);
+        assertThat(isQuarantineProposed()).isTrue();
     }
 
-    /** Funds a build of a new change with a target of its own. */
+    @Test
+    void failuresThatAllWorkersRepeatCauseAQuarantineOnlyAfterFifteen() {
+        IntStream.range(0, 14).forEach(index -> failChange("first", "second", "third"));
+        assertThat(isQuarantineProposed()).isFalse();
+
+        failChange("first", "second", "third");
+        assertThat(isQuarantineProposed()).isTrue();
+    }
+
+    @Test
+    void failuresThatAWorkingWorkerRepeatsAreNotAmongTheFive() {
+        for (int index = 0; index < 3; index++) {
+            failChange("first", "second");
+            runBuild("second", PASS);
+        }
+        // These passes restore the usual rate of failures.
+        IntStream.range(0, 30).forEach(index -> runBuild("third", PASS));
+        IntStream.range(0, 4).forEach(index -> failChange("first"));
+        assertThat(isQuarantineProposed()).isFalse();
+
+        failChange("first");
+        assertThat(isQuarantineProposed()).isTrue();
+    }
+
+    @Test
+    void twoBrokenWorkersDoNotExplainEachOthersFailures() {
+        IntStream.range(0, 5).forEach(index -> failChange("first", "second"));
+
+        assertThat(isQuarantineProposed()).isTrue();
+    }
+
+    private boolean isQuarantineProposed() {
+        return attribution.planRound(machine.getView().getTimeMs(), /* includesAllMonitors= */ true).stream()
+                .anyMatch(AttributionCommand.QuarantineWorker.class::isInstance);
+    }
+
+    /** Fails one build of a new change on each of {@code workerNames}. */
+    private void failChange(String... workerNames) {
+        ChangeId id = submitChange();
+        for (String name : workerNames) {
+            fundBuild(id, name);
+            applyCommand(new Command.FinishBuild(
+                    new BuildId(machine.getView().getLastBuildId()), new SessionId(name), FAILURE));
+        }
+    }
+
     private ChangeId fundBuild(String workerName) {
+        ChangeId id = submitChange();
+        fundBuild(id, workerName);
+        return id;
+    }
+
+    /** Submits a change with a target of its own. */
+    private ChangeId submitChange() {
         ChangeId id = new ChangeId("c" + machine.getView().getNextSequence());
         applyCommand(new Command.SubmitChange(new Submission(
                 new ChangeSpec(id, "author", "", List.of(id.value()), 1, null),
                 new Payload("test", "", List.of()),
                 "author",
                 id.value())));
+        return id;
+    }
+
+    private void fundBuild(ChangeId id, String workerName) {
         WORKERS.forEach(name -> applyCommand(new Control.SetWorkerDrained(name, !name.equals(workerName), "admin")));
         applyCommand(new Command.FundBuild(id, BuildKind.SPECULATIVE, List.of()));
         WORKERS.forEach(name -> applyCommand(new Control.SetWorkerDrained(name, false, "admin")));
-        return id;
     }
 
     private void runBuild(String workerName, BuildReport report) {
