@@ -58,7 +58,11 @@ A second variant ends the breakage without a fix. With `-Dliveness.rulesVersion=
 
 - A change on `*` whose check times out [is held](bug-verdict-full-build-timeout-breaks-all-targets.md) until the timeout is raised or the change is cancelled.
 - A failing change behind three or more changes that are held for the mainline [waits for the repair](bug-verdict-held-change-delays-verdicts.md), because it may need any combination of them.
+  Any of the 2^n - 1 combinations can be the only one that passes and the one that lands, so a verdict without a build of each fails some valid change. Each takes two builds, during which the held changes block the queue.
+  A higher limit only moves the case, and the wait ends with the repair.
 - A long slowdown [fails a valid change](bug-verdict-split-check-fails-valid-change.md) if no earlier pass shows that its build can fit into the timeout.
+  A slowdown of any length gives the same results as a build that is too large. That one must become final, so each rule fails a valid change in some slowdown. The verdict names the timeout as the remedy.
+- A pass on some targets makes a worker trusted for all, also if the build had only ignored paths. That matters only for the second failure, so a valid change still needs a flake or two bad workers to fail.
 - With one worker, `builds_lost` cannot require losses on several, and on an idle queue it cannot require passes of other changes. Release 0.4 promised both, and left such changes pending forever.
 
 

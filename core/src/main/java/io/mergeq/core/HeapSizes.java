@@ -49,7 +49,10 @@ public final class HeapSizes {
             byteCount += estimateBytes(record.spec())
                     + (long) RECORD_BYTES * (1 + record.jobs().size())
                     + (long) REFERENCE_BYTES * record.contradictedTargets().size()
-                    + 2L * STRING_BYTES * record.failedTargets().size()
+                    + 2L
+                            * STRING_BYTES
+                            * (record.failedTargets().size()
+                                    + record.addedDependencies().size())
                     + (record.completion() == null
                             ? 0
                             : estimateBytes(record.completion().report().message()));

@@ -193,7 +193,7 @@ final class RandomReplay {
         output.accept(renamed.replace(", job=null, parent=null", "")
                 .replaceAll(", (landsWithoutBuild|allowUrgent)=false", "")
                 .replaceAll(
-                        ", (includedDependencies|landedReferrers|conflictCandidates|hintedChanges|jobs|labels)=\\[]",
+                        ", (includedDependencies|landedReferrers|conflictCandidates|hintedChanges|addedDependencies|jobs|labels)=\\[]",
                         "")
                 .replaceAll(", (submitter|jobUrl|claim|moveBarrier|holdHistory)=null", "")
                 .replace(", preferred=false, silentMs=0", "")

@@ -1,19 +1,19 @@
 package io.mergeq.coordinator.lease;
 
+import com.google.common.collect.Streams;
 import com.google.common.graph.GraphBuilder;
-import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
+import com.google.common.graph.Traverser;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.attribution.AttributionCheck;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.mainline.QueueMode;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
@@ -21,14 +21,16 @@ import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import io.mergeq.git.submission.AcceptedBranch;
 import io.mergeq.git.targets.GraphEdit;
-import io.mergeq.git.targets.Target;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine assumes that a target fails for the same causes on the mainline and in every change's tree. That is false
@@ -36,80 +38,74 @@ import java.util.stream.Stream;
  */
 final class AddedDependencies {
     private final QueueStore store;
-    private final Map<BuildId, ChangeSpec> runningChecks = new HashMap<>();
+    private final Map<BuildId, String> substitutesByCheck = new HashMap<>();
 
-    /** The checks that have timed out on the targets of each undecided change that adds inputs. */
-    private final Map<ChangeId, Integer> timeoutCounts = new HashMap<>();
+    /** The latest failed check of each substitute that has not passed since. */
+    private final Map<String, Long> failedCheckIdsBySubstitute = new HashMap<>();
 
     AddedDependencies(QueueStore store) {
         this.store = store;
     }
 
     void observeEvent(QueueEvent event) {
-        if (event instanceof QueueEvent.BuildFunded funded
-                && funded.build().kind() == BuildKind.MAINLINE_CHECK
-                && hasRepository()) {
-            Build check =
-                    store.getView().getLedger().findChargedBuild(funded.build().id());
-            if (check != null) {
-                runningChecks.put(check.getId(), check.getHead().getSpec());
+        if (event instanceof QueueEvent.BuildFinished finished) {
+            String substitute = substitutesByCheck.remove(finished.build().id());
+            if (substitute != null && finished.report().result() == BuildResult.PASSED) {
+                failedCheckIdsBySubstitute.remove(substitute);
+            } else if (substitute != null && finished.report().result() != BuildResult.CANCELLED) {
+                failedCheckIdsBySubstitute.put(substitute, finished.build().id().value());
             }
-        } else if (event instanceof QueueEvent.BuildFinished finished) {
-            ChangeSpec check = runningChecks.remove(finished.build().id());
-            if (check != null && finished.report().isTimeout()) {
-                store.getView().getPendingAndHeldChanges().stream()
-                        .map(PendingChange::getId)
-                        .filter(id -> readBranch(id).analysis().graphEdit().newInputs().stream()
-                                .anyMatch(target -> check.listsTarget(target.name())))
-                        .forEach(id -> timeoutCounts.merge(id, 1, Integer::sum));
-            }
-        } else if (event instanceof QueueEvent.ChangeResolved resolved) {
-            timeoutCounts.remove(resolved.outcome().spec().id());
         }
     }
 
-    /** Adds to a check the dependencies that its targets lack on the mainline. A check of a new target alone would run nothing. */
+    /** Adds a target of the mainline to a check of only new targets, which would otherwise pass in an outage. */
     BuildRequest createRequest(Build slotHolder) {
         BuildRequest request = store.createBuildRequest(slotHolder);
-        if (request.kind() != BuildKind.MAINLINE_CHECK || !hasRepository() || isOnlyCheckOfPush(slotHolder)) {
+        if (request.kind() != BuildKind.MAINLINE_CHECK || !hasRepository()) {
             return request;
         }
-        MutableGraph<String> graph = createPendingGraph();
-        return request.withTargets(request.targets().stream()
-                .flatMap(target -> findInputs(graph, target).stream())
-                .distinct()
-                .sorted()
-                .toList());
+        String substitute = substitutesByCheck.computeIfAbsent(
+                Objects.requireNonNullElse(slotHolder.getSpec().parent(), slotHolder.getId()),
+                unused -> findSubstitute(request.targets()));
+        return substitute == null
+                ? request
+                : request.withTargets(TargetSet.computeUnion(request.targets(), List.of(substitute)));
     }
 
-    /** Returns {@code report} of {@code slotHolder} with the failed targets that the state machine may rely on. */
+    /** Returns {@code report} of {@code slotHolder} with the targets that the state machine may rely on. */
     BuildReport correctReport(Build slotHolder, BuildReport report) {
-        List<String> failedTargets = report.failedTargets();
+        QueueView queue = store.getView();
         BuildId parent = slotHolder.getSpec().parent();
         // The run of a job outlives its build if another job has decided the result.
-        Build build = parent == null ? slotHolder : store.getView().getLedger().findChargedBuild(parent);
-        if (build == null || failedTargets.isEmpty() || !hasRepository()) {
-            return report;
+        Build build = parent == null ? slotHolder : queue.getLedger().findChargedBuild(parent);
+        if (build == null
+                || build.getKind() == BuildKind.MAINLINE_CHECK
+                || (report.result() != BuildResult.FAILED && report.result() != BuildResult.LOST)
+                || !hasRepository()) {
+            return report.withAddedDependencies(List.of());
         }
-        if (build.getKind() != BuildKind.MAINLINE_CHECK) {
-            return mayHaveUnlistedCause(build, failedTargets) ? report.withFailedTargets(List.of()) : report;
-        }
-        MutableGraph<String> graph = createPendingGraph();
-        Set<String> namedTargets = Set.copyOf(failedTargets);
-        Stream<String> dependents = build.getHead().getSpec().targets().stream()
-                .filter(target -> !Collections.disjoint(namedTargets, findInputs(graph, target)));
+        List<AcceptedBranch> branches = Stream.concat(
+                        Stream.of(build.getHead().getId()), build.getSpec().assumesLanded().listIds(queue).stream())
+                .map(this::readBranch)
+                .filter(branch -> branch.analysis().graphEdit().addsDependency())
+                .toList();
+        boolean storesDependencies =
+                queue.getRulesVersion() >= RulesVersion.V4 && !report.equals(BuildReport.SESSION_END);
         return report.withFailedTargets(
-                Stream.concat(failedTargets.stream(), dependents).distinct().toList());
+                        mayHaveUnlistedCause(build, branches, report.failedTargets())
+                                ? List.of()
+                                : report.failedTargets())
+                .withAddedDependencies(
+                        storesDependencies
+                                ? listAddedDependencies(build.getHead().getSpec(), branches)
+                                : List.of());
     }
 
     /** The targets of a change omit what it reaches through a later change's edge, so it may fail a target that it does not list. */
-    private boolean mayHaveUnlistedCause(Build build, List<String> failedTargets) {
+    private boolean mayHaveUnlistedCause(Build build, List<AcceptedBranch> branches, List<String> failedTargets) {
         QueueView queue = store.getView();
         PendingChange head = build.getHead();
-        List<String> extendedTargets = Stream.concat(
-                        Stream.of(head.getId()), build.getSpec().assumesLanded().listIds(queue).stream())
-                .map(this::readBranch)
-                .filter(branch -> branch.analysis().graphEdit().addsDependency())
+        List<String> extendedTargets = branches.stream()
                 .flatMap(branch -> failedTargets.stream().filter(branch.spec()::affectsTarget))
                 .distinct()
                 .toList();
@@ -123,53 +119,41 @@ final class AddedDependencies {
                                                 && !extendedTargets.stream().allMatch(other::affectsTarget)));
     }
 
-    /** Returns the edges that the undecided changes add. A new target without one gets an edge to an existing target. */
-    private MutableGraph<String> createPendingGraph() {
+    /** Starts from every target of {@code head}, because a failed one may reach a new edge through edges of the mainline. */
+    private static List<String> listAddedDependencies(ChangeSpec head, List<AcceptedBranch> branches) {
         MutableGraph<String> graph =
                 GraphBuilder.directed().allowsSelfLoops(true).build();
-        for (PendingChange change : store.getView().getPendingAndHeldChanges()) {
+        branches.stream()
+                .flatMap(branch -> branch.analysis().graphEdit().newInputs().stream())
+                .forEach(target -> target.dependencies().forEach(name -> graph.putEdge(target.name(), name)));
+        graph.removeNode(ChangeSpec.ALL_TARGETS);
+        List<String> directDependencies = graph.nodes().stream()
+                .filter(head::affectsTarget)
+                .flatMap(target -> graph.successors(target).stream())
+                .toList();
+        return Streams.stream(Traverser.forGraph(graph).breadthFirst(directDependencies))
+                .sorted()
+                .toList();
+    }
+
+    /** Returns null if the mainline has one of {@code targets}. Avoids a substitute that may be broken, which is unrelated to them. */
+    private @Nullable String findSubstitute(List<String> targets) {
+        QueueView queue = store.getView();
+        Set<String> existingTargets = new HashSet<>(targets);
+        existingTargets.removeIf(GraphEdit::isIgnoredTarget);
+        List<String> substitutes = new ArrayList<>();
+        for (PendingChange change : queue.getPendingAndHeldChanges()) {
             GraphEdit edit = readBranch(change.getId()).analysis().graphEdit();
-            for (Target target : edit.newInputs()) {
-                (target.dependencies().isEmpty()
-                                ? Stream.ofNullable(edit.substituteTarget())
-                                : target.dependencies().stream())
-                        .limit(getMaxEdgeCount(change))
-                        .forEach(name -> graph.putEdge(target.name(), name));
+            if (!edit.newTargets().isEmpty() && existingTargets.removeAll(Set.copyOf(edit.newTargets()))) {
+                substitutes.addAll(edit.substituteTargets());
             }
         }
-        graph.removeNode(ChangeSpec.ALL_TARGETS);
-        return graph;
-    }
-
-    /**
-     * The planner cannot split what is added to a check, so the edges of a target drop to one after a timeout, and then to none.
-     * If {@code change} has timed out too, a dependency that hangs may be the cause of both.
-     */
-    private int getMaxEdgeCount(PendingChange change) {
-        int timeoutCount = timeoutCounts.getOrDefault(change.getId(), 0);
-        if (timeoutCount == 0) {
-            return Integer.MAX_VALUE;
-        }
-        return timeoutCount == 1 || change.getBuildRecords().stream().anyMatch(BuildRecord::isTimeout) ? 1 : 0;
-    }
-
-    /** Returns whether {@code slotHolder} checks a direct push, and cannot be the baseline of an earlier build on its targets. */
-    private boolean isOnlyCheckOfPush(Build slotHolder) {
-        QueueView queue = store.getView();
-        BuildId id = Objects.requireNonNullElse(slotHolder.getSpec().parent(), slotHolder.getId());
-        return queue.getAttribution().getRunningChecks().stream()
-                .filter(check -> check.build().equals(id) && check.purpose() == AttributionCheck.Purpose.DIRECT_PUSH)
-                .anyMatch(check -> queue.getPendingChanges().stream()
-                        .filter(change -> TargetSet.intersectsSorted(
-                                check.targets(), change.getSpec().targets()))
-                        .flatMap(change -> change.getBuilds().stream())
-                        .noneMatch(build -> id.isAfter(build.getId())
-                                && build.getRecord().cancelReason() != CancelReason.INVALIDATED));
-    }
-
-    /** Returns {@code target} and those that it reaches in {@code graph}. */
-    private static Set<String> findInputs(MutableGraph<String> graph, String target) {
-        return graph.nodes().contains(target) ? Graphs.reachableNodes(graph, target) : Set.of(target);
+        return substitutes.stream()
+                .filter(target -> existingTargets.isEmpty())
+                .min(Comparator.comparing(
+                                (String target) -> queue.getAttribution().hasMainlineFaultOn(List.of(target)))
+                        .thenComparing(target -> failedCheckIdsBySubstitute.getOrDefault(target, 0L)))
+                .orElse(null);
     }
 
     private AcceptedBranch readBranch(ChangeId id) {

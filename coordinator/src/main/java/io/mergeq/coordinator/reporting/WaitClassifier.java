@@ -52,7 +52,7 @@ final class WaitClassifier {
     /** Returns whether builds of the targets of {@code change} fail without it, so that its own failures prove nothing. */
     static boolean isInOutage(QueueView queue, PendingChange change) {
         return queue.getAttribution().getOutage() != null
-                || queue.getAttribution().hasMainlineFaultOn(change.getSpec().targets());
+                || queue.getAttribution().hasMainlineFaultOn(change.listInputTargets());
     }
 
     WaitStatus classifyChange(QueueView queue, SubmissionView submissions, PendingChange change) {

@@ -1,7 +1,6 @@
 package io.mergeq.coordinator.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.RulesVersion;
@@ -24,12 +23,11 @@ import io.mergeq.git.submission.AcceptedBranch;
 import io.mergeq.git.targets.GraphEdit;
 import io.mergeq.git.targets.Target;
 import io.mergeq.protocol.storage.CommandBatch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class AddedDependenciesTest {
     private static final SessionId SESSION = new SessionId("session");
@@ -72,68 +70,68 @@ class AddedDependenciesTest {
     }
 
     @Test
-    void checkAlsoBuildsThePendingDependenciesOfItsTargets() {
+    void failureReportsTheDependenciesThatItsTreeAdds() {
         submitChange("parent", createEdge("new-lib", "lib"), "new-lib");
         submitChange("child", createEdge("new-app", "new-lib"), "new-app", "new-lib");
-        Build check = fundCheck("new-app", "other");
+        submitChange("other", GraphEdit.NONE, "lib", "other");
+        BuildReport failure = BuildReport.of(BuildResult.FAILED);
+        Build child = fundBuild("child");
 
-        assertThat(listRequestedTargets(check)).containsExactly("lib", "new-app", "new-lib", "other");
-        assertThat(correctTargets(check, "lib")).containsExactly("lib", "new-app");
-        assertThat(listRequestedTargets(fundCheck("other"))).containsExactly("other");
-        assertThat(listRequestedTargets(fundBuild("parent"))).containsExactly("new-lib");
+        assertThat(listAddedDependencies(child, failure)).containsExactly("lib", "new-lib");
+        assertThat(listAddedDependencies(child, BuildReport.of(BuildResult.LOST)))
+                .containsExactly("lib", "new-lib");
+        assertThat(listAddedDependencies(child, BuildReport.SESSION_END)).isEmpty();
+        assertThat(listAddedDependencies(fundBuild("child", "parent"), failure)).containsExactly("new-lib");
+        assertThat(listAddedDependencies(fundBuild("other"), failure.withAddedDependencies(List.of("app"))))
+                .isEmpty();
     }
 
     @Test
-    void checkOfANewTargetWithoutDependenciesBuildsAnExistingOne() {
-        Target target = new Target("new", List.of("new"), List.of());
-        submitChange("module", new GraphEdit(List.of("new"), List.of(target), false, "lib"), "new");
+    void onlyACheckWithoutAnExistingTargetGetsASubstitute() {
+        submitNewTarget();
+        submitChange("edge", createEdge("web", "lib"), "web");
 
         assertThat(listRequestedTargets(fundCheck("new"))).containsExactly("lib", "new");
+        assertThat(listRequestedTargets(fundCheck("ignored:docs", "new")))
+                .containsExactly("ignored:docs", "lib", "new");
+        assertThat(listRequestedTargets(fundCheck("new", "web"))).containsExactly("new", "web");
+        assertThat(listRequestedTargets(fundCheck("web"))).containsExactly("web");
+        assertThat(listRequestedTargets(fundBuild("module"))).containsExactly("new");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void checkThatTimesOutLosesItsAddedTargets(boolean hasChangeTimedOut) {
-        BuildReport timeout = new BuildReport(BuildResult.FAILED, List.of(), BuildReport.TIMEOUT_MESSAGE_PREFIX + "1h");
-        Target suite = new Target("suite", List.of(), List.of("a", "b", "c"));
-        submitChange("suite", new GraphEdit(List.of("suite"), List.of(suite), false), "suite");
-        if (hasChangeTimedOut) {
-            applyCommand(new Command.FinishBuild(fundBuild("suite").getId(), SESSION, timeout));
-        }
-
-        for (int expectedCount : List.of(4, 2, hasChangeTimedOut ? 2 : 1)) {
-            Build check = fundCheck("suite");
-            assertThat(listRequestedTargets(check)).hasSize(expectedCount).contains("suite");
-            applyCommand(new Command.FinishBuild(check.getId(), SESSION, timeout));
-        }
-    }
-
-    /** An open bug: see journal/bug-verdict-new-target-check-is-empty.md. */
     @Test
     void checkOfANewTargetOmitsAnUnrelatedBrokenTarget() {
-        Target target = new Target("new", List.of("new"), List.of());
-        submitChange("module", new GraphEdit(List.of("new"), List.of(target), false, "lib"), "new");
+        submitNewTarget();
         BuildId check = fundCheck("lib").getId();
         applyCommand(new Command.FinishBuild(check, SESSION, BuildReport.of(BuildResult.FAILED)));
         applyCommand(new AttributionCommand.DeclareMainlineFault(check, true));
-        List<String> targets = listRequestedTargets(fundCheck("new"));
 
-        assertThatThrownBy(() -> assertThat(targets).doesNotContain("lib"))
-                .as("expected to fail")
-                .isInstanceOf(AssertionError.class);
+        assertThat(listRequestedTargets(fundCheck("new"))).containsExactly("new", "web");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void checkOfADirectPushIsExtendedOnlyAfterABuild(boolean hasBuild) {
-        submitChange("edge", createEdge("web", "lib"), "web");
-        if (hasBuild) {
-            fundBuild("edge");
+    @Test
+    void substitutesAlternateUntilOnePasses() {
+        submitNewTarget();
+        List<List<String>> requests = new ArrayList<>();
+        for (BuildResult result :
+                List.of(BuildResult.FAILED, BuildResult.LOST, BuildResult.FAILED, BuildResult.PASSED)) {
+            Build check = fundCheck("new");
+            requests.add(listRequestedTargets(check));
+            applyCommand(new Command.FinishBuild(check.getId(), SESSION, BuildReport.of(result)));
         }
-        applyCommand(new AttributionCommand.FundCheck(
-                AttributionCheck.Purpose.DIRECT_PUSH, List.of("web"), ChangeId.MAINLINE, SESSION));
 
-        assertThat(listRequestedTargets(getLastBuild())).isEqualTo(hasBuild ? List.of("lib", "web") : List.of("web"));
+        assertThat(requests).map(targets -> targets.contains("web")).containsExactly(false, true, false, true);
+        assertThat(listRequestedTargets(fundCheck("new"))).containsExactly("new", "web");
+    }
+
+    private void submitNewTarget() {
+        List<String> names = List.of("new");
+        Target target = new Target("new", names, List.of());
+        submitChange("module", new GraphEdit(names, List.of(target), false, names, List.of("lib", "web")), "new");
+    }
+
+    private List<String> listAddedDependencies(Build build, BuildReport report) {
+        return dependencies.correctReport(build, report).addedDependencies();
     }
 
     private static GraphEdit createEdge(String target, String dependency) {

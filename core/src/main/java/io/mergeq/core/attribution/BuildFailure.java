@@ -98,7 +98,9 @@ public record BuildFailure(Build build, List<String> namedTargets) {
 
     /** Returns the targets among which the cause lies. */
     public List<String> getTargets() {
-        return namedTargets.isEmpty() ? build.getHead().getSpec().targets() : namedTargets;
+        return TargetSet.computeUnion(
+                namedTargets.isEmpty() ? build.getHead().getSpec().targets() : namedTargets,
+                build.getRecord().addedDependencies());
     }
 
     public boolean isCoveredBy(AttributionCheck check) {

@@ -91,7 +91,7 @@ final class MainlineHealthManager {
             holds.holdForSlowdown(change);
             return;
         }
-        if (!attribution.hasBreakageOn(change.getSpec().targets())
+        if (!attribution.hasBreakageOn(change.listInputTargets())
                 || VerdictRules.findEligiblePass(change) != null
                 || state.mainline.isLanding(change.getId())) {
             throw new CommandRejectedException(

@@ -55,6 +55,11 @@ public record BuildRecord(
         return completion == null ? List.of() : completion.report().failedTargets();
     }
 
+    /** See {@link BuildReport#addedDependencies}. */
+    public List<String> addedDependencies() {
+        return completion == null ? List.of() : completion.report().addedDependencies();
+    }
+
     /** See {@link BuildReport#hintedChanges}. */
     public List<ChangeId> hintedChanges() {
         return completion == null ? List.of() : completion.report().hintedChanges();

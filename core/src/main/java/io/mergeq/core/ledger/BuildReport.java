@@ -12,13 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param hintedChanges the changes that modified the files which a failed build's errors name, the most probable cause
  *     first. The build controls them, so they may guide the planner but never a verdict, and an id may be of any change
  *     or of none. They are stored from rules version 3 on
+ * @param addedDependencies the targets on which the head's depend in the build's tree, but not on the mainline. The coordinator
+ *     sets them for a failed or lost build, from rules version 4 on
  */
 public record BuildReport(
         BuildResult result,
         List<String> failedTargets,
         String message,
         @Nullable MergeFailure mergeFailure,
-        List<ChangeId> hintedChanges) {
+        List<ChangeId> hintedChanges,
+        List<String> addedDependencies) {
     /** Further hints are dropped. This limit and the next are part of rules version 3. */
     public static final int MAX_HINT_COUNT = 8;
 
@@ -37,6 +40,7 @@ public record BuildReport(
 
     public BuildReport {
         failedTargets = List.copyOf(failedTargets);
+        addedDependencies = List.copyOf(addedDependencies);
         hintedChanges = result != BuildResult.FAILED || hintedChanges.isEmpty()
                 ? List.of()
                 : hintedChanges.stream()
@@ -44,6 +48,15 @@ public record BuildReport(
                         .distinct()
                         .limit(MAX_HINT_COUNT)
                         .toList();
+    }
+
+    public BuildReport(
+            BuildResult result,
+            List<String> failedTargets,
+            String message,
+            @Nullable MergeFailure mergeFailure,
+            List<ChangeId> hintedChanges) {
+        this(result, failedTargets, message, mergeFailure, hintedChanges, List.of());
     }
 
     public BuildReport(
@@ -69,10 +82,14 @@ public record BuildReport(
     }
 
     public BuildReport withFailedTargets(List<String> targets) {
-        return new BuildReport(result, targets, message, mergeFailure, hintedChanges);
+        return new BuildReport(result, targets, message, mergeFailure, hintedChanges, addedDependencies);
     }
 
     public BuildReport withHints(List<ChangeId> hints) {
-        return new BuildReport(result, failedTargets, message, mergeFailure, hints);
+        return new BuildReport(result, failedTargets, message, mergeFailure, hints, addedDependencies);
+    }
+
+    public BuildReport withAddedDependencies(List<String> targets) {
+        return new BuildReport(result, failedTargets, message, mergeFailure, hintedChanges, targets);
     }
 }

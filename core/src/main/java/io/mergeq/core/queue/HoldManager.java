@@ -151,7 +151,7 @@ public final class HoldManager {
     private boolean isRepaired(PendingChange change) {
         return change.holdReason == HoldReason.MAINLINE_BROKEN
                 && !change.getHoldHistory().isSlowdown()
-                && !state.attribution.hasBreakageOn(change.getSpec().targets());
+                && !state.attribution.hasBreakageOn(change.listInputTargets());
     }
 
     private boolean isDueSuspect(PendingChange change) {

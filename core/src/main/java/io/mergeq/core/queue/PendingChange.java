@@ -288,6 +288,15 @@ public final class PendingChange {
         return builds;
     }
 
+    /** Returns the targets whose breakage can fail this change: its own, and the added dependencies that its builds report. */
+    public List<String> listInputTargets() {
+        return TargetSet.computeUnion(
+                spec.targets(),
+                getBuilds().stream()
+                        .flatMap(build -> build.getRecord().addedDependencies().stream())
+                        .toList());
+    }
+
     void widenTargets() {
         spec = spec.withAdditionalTargets(List.of(ChangeSpec.ALL_TARGETS));
     }

@@ -49,7 +49,7 @@ public final class RetryOrder {
                 || (change.pendingParent != null
                         && change.pendingParent.getHoldHistory().awaitsCheck());
         return isRetry
-                && state.attribution.hasMainlineFaultOn(change.getSpec().targets())
+                && state.attribution.hasMainlineFaultOn(change.listInputTargets())
                 && state.getPendingAndHeldChanges().stream().anyMatch(other -> isConflictingPredecessor(other, change));
     }
 
@@ -58,8 +58,7 @@ public final class RetryOrder {
     public void admitFixes(FailedCheck failure) {
         for (PendingChange change : listAwaitingChanges()) {
             if (isCheckDue(change)
-                    && TargetSet.intersectsSorted(
-                            failure.getTargets(), change.getSpec().targets())
+                    && TargetSet.intersectsSorted(failure.getTargets(), change.listInputTargets())
                     && findCheckingWorkers(state, change, failure.check().job())
                             .test(failure.check().workerName())
                     && computeReadyAtMs(change) <= failure.check().fundedAtMs()) {
@@ -73,8 +72,7 @@ public final class RetryOrder {
     public boolean holdOvertakingChanges() {
         boolean hasHeld = false;
         for (PendingChange change : listAwaitingChanges()) {
-            if (change.holdReason != null
-                    || state.attribution.hasMainlineFaultOn(change.getSpec().targets())) {
+            if (change.holdReason != null || state.attribution.hasMainlineFaultOn(change.listInputTargets())) {
                 continue;
             }
             if (change.isAwaitingCheck() && !state.mainline.isLanding(change.getId()) && isOvertaking(change)) {

@@ -15,6 +15,16 @@ public final class TargetSet {
         return set;
     }
 
+    /** Returns the sorted union of both lists. */
+    public static List<String> computeUnion(List<String> sortedTargets, List<String> otherTargets) {
+        if (otherTargets.isEmpty()) {
+            return sortedTargets;
+        }
+        TargetSet union = of(sortedTargets);
+        union.addAll(otherTargets);
+        return union.toList();
+    }
+
     /** Like {@link #intersects}, for two lists of which {@code sortedTargets} is sorted. */
     public static boolean intersectsSorted(List<String> sortedTargets, List<String> otherTargets) {
         boolean hasAllTargets = Collections.binarySearch(sortedTargets, ChangeSpec.ALL_TARGETS) >= 0;

@@ -221,8 +221,12 @@ public final class VerdictManager {
     /** Such a failure is deferred, so that an urgent fix of the mainline keeps its urgency. */
     private boolean mayBeCausedByMainline(PendingChange change, Verdict.Failed failed) {
         return state.rulesVersion >= RulesVersion.V4
-                && state.attribution.hasMainlineFaultOn(
-                        failed.target() == null ? change.getSpec().targets() : List.of(failed.target()));
+                && (state.attribution.hasMainlineFaultOn(
+                                failed.target() == null ? change.getSpec().targets() : List.of(failed.target()))
+                        || change.conclusiveBuilds.stream()
+                                .anyMatch(build -> build.getId().equals(failed.build())
+                                        && state.attribution.hasMainlineFaultOn(
+                                                build.getRecord().addedDependencies())));
     }
 
     /** Applies a failure that needs no confirmation, unless {@code change} may need an earlier change. */

@@ -73,7 +73,8 @@ public record AcceptedBranch(ChangeSpec spec, GitChange change, Analysis analysi
                 .setPin(Strings.nullToEmpty(analysis.pin()))
                 .setAllTargetsReason(Strings.nullToEmpty(analysis.allTargetsReason()))
                 .addAllEditedTargets(analysis.graphEdit().editedTargets())
-                .setSubstituteTarget(Strings.nullToEmpty(analysis.graphEdit().substituteTarget()))
+                .addAllNewTargets(analysis.graphEdit().newTargets())
+                .addAllSubstituteTargets(analysis.graphEdit().substituteTargets())
                 .setGraphUnknown(analysis.graphEdit().unknown());
         for (Target target : analysis.graphEdit().newInputs()) {
             builder.addNewInputsBuilder()
@@ -109,7 +110,8 @@ public record AcceptedBranch(ChangeSpec spec, GitChange change, Analysis analysi
                                 analysis.getEditedTargetsList(),
                                 newInputs,
                                 analysis.getGraphUnknown(),
-                                Strings.emptyToNull(analysis.getSubstituteTarget())),
+                                analysis.getNewTargetsList(),
+                                analysis.getSubstituteTargetsList()),
                         analysis.hasPullRequest() ? PullRequestOrigin.fromProto(analysis.getPullRequest()) : null));
     }
 }

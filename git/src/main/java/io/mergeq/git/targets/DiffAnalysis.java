@@ -8,12 +8,10 @@ import io.mergeq.git.ModifiedPaths;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +23,8 @@ public final class DiffAnalysis {
     /** The most paths and dependencies that are stored with one change. */
     private static final int MAX_NEW_INPUTS = 2_000;
 
+    private static final int MAX_SUBSTITUTE_TARGETS = 4;
+
     private final TreeDiff diff;
     private final TargetGraph before;
     private final TargetGraph after;
@@ -33,7 +33,8 @@ public final class DiffAnalysis {
     private final @Nullable Failure failure;
     private final List<String> redefinedTargets;
     private final List<Target> newInputs;
-    private final @Nullable String substituteTarget;
+    private final List<String> newTargets;
+    private final List<String> substituteTargets;
 
     /** Why the graphs could not be loaded. {@code invalidatedByDiff} says that only the graph after the diff is invalid. */
     record Failure(String message, boolean invalidatedByDiff) {}
@@ -60,7 +61,8 @@ public final class DiffAnalysis {
                 .map(before::findNewInputs)
                 .filter(target -> target.countInputs() > 0)
                 .toList();
-        substituteTarget = findSubstituteTarget();
+        newTargets = findNewTargets();
+        substituteTargets = newTargets.isEmpty() ? List.of() : findSubstituteTargets();
     }
 
     /** Returns a message with the file and the line if the diff makes a valid or absent graph invalid. */
@@ -164,26 +166,32 @@ public final class DiffAnalysis {
             return createGlobalImpact("it affects " + targets.size() + " targets, and the limit is " + maxTargetCount);
         }
         return new TargetImpact(
-                List.copyOf(targets), null, new GraphEdit(List.copyOf(edited), newInputs, false, substituteTarget));
+                List.copyOf(targets),
+                null,
+                new GraphEdit(List.copyOf(edited), newInputs, false, newTargets, substituteTargets));
     }
 
-    /** Prefers a target without dependencies, whose build is short. */
-    private @Nullable String findSubstituteTarget() {
-        Set<String> names = newInputs.stream()
-                .filter(target -> target.dependencies().isEmpty())
+    private List<String> findNewTargets() {
+        Set<String> existingNames = newInputs.isEmpty() ? Set.of() : Set.copyOf(before.listNames());
+        return newInputs.stream()
                 .map(Target::name)
-                .filter(name -> !name.startsWith(GraphParser.IGNORED_PREFIX))
-                .collect(Collectors.toCollection(HashSet::new));
-        List<String> existingNames = names.isEmpty() ? List.of() : before.listNames();
-        existingNames.forEach(names::remove);
-        return existingNames.stream()
-                .filter(name -> !names.isEmpty() && !name.startsWith(GraphParser.IGNORED_PREFIX))
-                .min(Comparator.comparingInt(
+                .filter(name -> !existingNames.contains(name) && !GraphEdit.isIgnoredTarget(name))
+                .distinct()
+                .toList();
+    }
+
+    /** Prefers targets without dependencies, whose builds are short and fail independently. */
+    private List<String> findSubstituteTargets() {
+        return before.listNames().stream()
+                .filter(name -> !GraphEdit.isIgnoredTarget(name))
+                .sorted(Comparator.comparingInt(
                         name -> before.getDependencies(name).size()))
-                .orElse(null);
+                .limit(MAX_SUBSTITUTE_TARGETS)
+                .toList();
     }
 
     private TargetImpact createGlobalImpact(String reason) {
-        return TargetImpact.forAllTargets(reason, new GraphEdit(List.of(), newInputs, false, substituteTarget));
+        return TargetImpact.forAllTargets(
+                reason, new GraphEdit(List.of(), newInputs, false, newTargets, substituteTargets));
     }
 }

@@ -3,7 +3,6 @@ package io.mergeq.git.targets;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the analysis of a later change must know about this one.
@@ -11,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param editedTargets the targets whose files or definitions it modifies; empty if it conflicts with every change
  * @param newInputs the paths and dependencies that it adds to the graph
  * @param unknown whether it may add inputs other than {@code newInputs}
- * @param substituteTarget a target of the mainline, if the change adds a target without dependencies. A check builds it instead
+ * @param newTargets the targets that it adds
+ * @param substituteTargets a few targets of the mainline, if it adds any. A check of only new targets builds one of these
  */
 public record GraphEdit(
         List<String> editedTargets,
         List<Target> newInputs,
         boolean unknown,
-        @Nullable String substituteTarget) {
+        List<String> newTargets,
+        List<String> substituteTargets) {
     public static final GraphEdit NONE = new GraphEdit(List.of(), List.of(), false);
 
     static final GraphEdit UNKNOWN = new GraphEdit(List.of(), List.of(), true);
@@ -25,10 +26,12 @@ public record GraphEdit(
     public GraphEdit {
         editedTargets = List.copyOf(editedTargets);
         newInputs = List.copyOf(newInputs);
+        newTargets = List.copyOf(newTargets);
+        substituteTargets = List.copyOf(substituteTargets);
     }
 
     public GraphEdit(List<String> editedTargets, List<Target> newInputs, boolean unknown) {
-        this(editedTargets, newInputs, unknown, null);
+        this(editedTargets, newInputs, unknown, List.of(), List.of());
     }
 
     /** Returns the names of the {@code inputs} that have a path or a dependency which none of {@code edits} adds. */
@@ -41,6 +44,11 @@ public record GraphEdit(
                                 .anyMatch(path -> !listed.findOwners(path).contains(target.name())))
                 .map(Target::name)
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns whether {@code target} stands for an ignored path, so that no build runs anything for it. */
+    public static boolean isIgnoredTarget(String target) {
+        return target.startsWith(GraphParser.IGNORED_PREFIX);
     }
 
     public boolean addsDependency() {

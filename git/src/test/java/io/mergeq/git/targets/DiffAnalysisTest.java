@@ -119,7 +119,7 @@ class DiffAnalysisTest {
     }
 
     @Test
-    void onlyANewTargetWithoutDependenciesGetsASubstitute() {
+    void onlyANewTargetGetsSubstitutes() {
         Target app = new Target("app", List.of("app"), List.of("lib"));
         List<Target> graph = List.of(app, createTarget("ignored:docs"), createTarget("lib"));
 
@@ -132,8 +132,8 @@ class DiffAnalysisTest {
                         .map(after -> createAnalysis("new/file", graph, after)
                                 .computeImpact(Map.of(), 100)
                                 .edit()
-                                .substituteTarget()))
-                .containsExactly("lib", null, null);
+                                .substituteTargets()))
+                .containsExactly(List.of("lib", "app"), List.of("lib", "app"), List.of());
     }
 
     private static List<String> computeTargetsAfter(DiffAnalysis earlier, DiffAnalysis later) {

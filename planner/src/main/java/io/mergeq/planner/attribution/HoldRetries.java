@@ -192,7 +192,7 @@ final class HoldRetries implements Monitor {
         JobLedger jobs = queue.getLedger().getJobs();
         return queue.getPendingChanges().stream()
                 .filter(change -> change.getHoldHistory().retryCount() > 0
-                        && attribution.hasBreakageOn(change.getSpec().targets())
+                        && attribution.hasBreakageOn(change.listInputTargets())
                         && VerdictRules.findEligiblePass(change) == null
                         && jobs.selectJobs(change.getSpec().targets()).stream().allMatch(jobs::hasWorker))
                 .count();

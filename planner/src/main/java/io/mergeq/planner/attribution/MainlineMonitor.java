@@ -181,7 +181,7 @@ final class MainlineMonitor implements Monitor {
 
     private boolean isBrokenOn(PendingChange change, List<String> faultTargets) {
         return attribution.hasBreakageOn(faultTargets)
-                && TargetSet.intersectsSorted(faultTargets, change.getSpec().targets());
+                && TargetSet.intersectsSorted(faultTargets, change.listInputTargets());
     }
 
     /** In an outage a hold helps no change. Returns whether there is a change to hold. */
@@ -206,8 +206,7 @@ final class MainlineMonitor implements Monitor {
         return proposeHolds(
                 round,
                 Stream.concat(failingChanges, listChangesBeforePush(fault).stream())
-                        .filter(change ->
-                                !pushedTargets.intersects(change.getSpec().targets())));
+                        .filter(change -> !pushedTargets.intersects(change.listInputTargets())));
     }
 
     /** No worker is quarantined for a failure on a broken target, so a failing worker could keep the fix from its required passes. */

@@ -164,7 +164,10 @@ final class RecoveryChecks implements Monitor {
         Set<String> avoidedWorkers = failedWorkers;
         for (PendingChange change : queue.getPendingChanges()) {
             if (RetryOrder.isCheckDue(change)) {
-                targets.removeIf(target -> !change.getSpec().affectsTarget(target));
+                List<String> inputTargets = change.listInputTargets();
+                if (TargetSet.intersectsSorted(inputTargets, targets)) {
+                    targets.removeIf(target -> !TargetSet.intersectsSorted(inputTargets, List.of(target)));
+                }
                 avoidedWorkers = queue.getLedger()
                         .streamActiveSessions()
                         .map(WorkerSession::workerName)

@@ -109,7 +109,7 @@ final class SlowdownMonitor implements Monitor {
 
     /** Returns whether as many targets have passed in one build, or these in builds that together took less than the timeout. */
     private boolean hasFitIntoTimeout(PendingChange change) {
-        List<String> targets = change.getSpec().targets();
+        List<String> targets = change.listInputTargets();
         if (targets.size() <= maxPassedTargetCount || queue.getTimeMs() < passesKnownAtMs) {
             return true;
         }

@@ -107,8 +107,7 @@ final class TrialMonitor implements Monitor {
     }
 
     private boolean mayBeHeldAgain(PendingChange change) {
-        return change.getHoldHistory().isSlowdown()
-                || queue.getAttribution().hasBreakageOn(change.getSpec().targets());
+        return change.getHoldHistory().isSlowdown() || queue.getAttribution().hasBreakageOn(change.listInputTargets());
     }
 
     /** A trial must not delay a change that has never been held, which may be the fix. */

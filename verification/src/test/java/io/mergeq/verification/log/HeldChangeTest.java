@@ -12,6 +12,7 @@ import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.MergeFailure;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.mainline.MainlineBreakage;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
@@ -255,6 +256,53 @@ class HeldChangeTest {
         farm.applyCommand(new Command.CancelChange(new ChangeId("wide"), "author", false));
         farm.runMinutes(3);
         assertThat(farm.queue.getMainline().getBreakage()).isNull();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void changeThatAddsABrokenDependencyIsHeldAndItsTargetStaysHealthy(Policy policy) {
+        farm = new VirtualFarm(policy, 2, 4);
+        farm.pushDirectly();
+        farm.setModel(run -> {
+            if (run.tree().contains("edge") && (isBroken || run.tree().contains("defective"))) {
+                return new VirtualFarm.Result(
+                        createFailure("web").report().withAddedDependencies(List.of("lib")), PASS.duration());
+            } else if (run.tree().contains("defective")) {
+                return createFailure("web");
+            }
+            return isBroken && run.targets().contains("lib") ? createFailure("lib") : PASS;
+        });
+        farm.submitChange("defective", "web");
+        farm.submitChange("edge", "web");
+        farm.submitChange("valid", "web");
+        farm.runMinutes(20);
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("defective");
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("valid");
+        assertThat(farm.queue.getMainline().getBreakage())
+                .extracting(MainlineBreakage::targets)
+                .isEqualTo(List.of("lib"));
+        assertThat(farm.listEvents(LogEvent.ChangeReleased.class)).hasSizeLessThan(5);
+
+        isBroken = false;
+        farm.runMinutes(2);
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("valid", "edge");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void defectiveChangeFailsAlthoughItsAddedDependenciesExceedTheTimeout(boolean namesTarget) {
+        BuildReport failure = new BuildReport(BuildResult.FAILED, namesTarget ? List.of("suite") : List.of(), "")
+                .withAddedDependencies(List.of("a", "b", "c"));
+        farm.pushDirectly();
+        farm.setModel(run -> run.tree().contains("defective")
+                ? new VirtualFarm.Result(failure, PASS.duration())
+                : VirtualFarm.limitDuration(
+                        PASS.report(), Duration.ofSeconds(20L * run.targets().size()), TIMEOUT));
+        farm.submitChange("defective", "suite");
+        farm.runMinutes(10);
+
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("defective");
+        assertThat(farm.listEvents(LogEvent.MainlineBroken.class)).isEmpty();
     }
 
     /** Holds changes of {@code lib} and {@code app} for the broken {@code lib}, and then submits a change of {@code app}. */
