@@ -38,6 +38,9 @@ public final class FailureConfirmation {
     /** With this many failures, two of them need not name a common target. */
     private static final int FAILURES_WITHOUT_COMMON_SYMPTOM = 4;
 
+    /** A CI job without a pass may run on a broken machine, so it confirms a verdict only with this many failures in all. */
+    private static final int FAILURES_WITHOUT_PASSING_JOB = 5;
+
     /** A build with more dependencies is not searched for one that did not land, which takes a read of the history for each. */
     private static final int MAX_SEARCHED_DEPENDENCIES = 256;
 
@@ -319,8 +322,13 @@ public final class FailureConfirmation {
     }
 
     private boolean ranOnTrustedWorker(BuildFailure failure, Baseline baseline) {
-        return isTrustedWorker(
-                failure.getWorkerName(), failure.build().getSpec().session(), baseline);
+        SessionId session = failure.build().getSpec().session();
+        // The name of a CI job passes to another machine once its session has ended.
+        boolean isUnprovenJob = state.rulesVersion >= RulesVersion.V4
+                && session.isJobSession()
+                && (state.ledger.findSession(session) == null || !hasPassedSince(failure.getWorkerName(), baseline));
+        return isTrustedWorker(failure.getWorkerName(), session, baseline)
+                && (!isUnprovenJob || failures.size() >= FAILURES_WITHOUT_PASSING_JOB);
     }
 
     private boolean isTrustedWorker(String workerName, SessionId session, Baseline baseline) {

@@ -1,14 +1,39 @@
 package io.mergeq.core.queue;
 
 import io.mergeq.core.QueueState;
+import io.mergeq.core.QueueView;
 import io.mergeq.core.mainline.HoldReason;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Holds a change whose commits are all in other changes, its <i>containers</i>, so that no build applies those commits twice. It
- * fails as empty if one of them lands, and enters the queue if none does.
+ * fails as empty if one of them lands, and enters the queue if none does. The containers may be held until it has landed, so it can
+ * be retried while all of them are held.
  */
-record ContainedChanges(QueueState state, VerdictManager verdicts) {
+public final class ContainedChanges {
+    private final QueueState state;
+    private final VerdictManager verdicts;
+
+    ContainedChanges(QueueState state, VerdictManager verdicts) {
+        this.state = state;
+        this.verdicts = verdicts;
+    }
+
+    /** The hold of a suspect ends by itself. After a rewrite conflict, {@code change} may have removed commits too. */
+    public static boolean areContainersHeld(QueueView queue, PendingChange change) {
+        return streamContainers(queue, change)
+                .map(PendingChange::getHoldReason)
+                .allMatch(reason ->
+                        reason != null && reason != HoldReason.SUSPECTED && reason != HoldReason.REWRITE_CONFLICT);
+    }
+
+    /** Returns the undecided containers of {@code change}, which is held for them. */
+    static Stream<PendingChange> streamContainers(QueueView queue, PendingChange change) {
+        return change.getHoldHistory().awaitedChanges().stream()
+                .flatMap(id -> Stream.ofNullable(queue.findUndecidedChange(id)));
+    }
+
     void holdChange(PendingChange change, List<ChangeId> containers) {
         verdicts.getHolds().holdChange(change, HoldReason.CONTAINED);
         change.holdHistory = change.getHoldHistory().withAwaitedChanges(containers);
@@ -16,6 +41,11 @@ record ContainedChanges(QueueState state, VerdictManager verdicts) {
 
     void replaceContainer(ChangeId id, ChangeId oldContainer, ChangeId newContainer) {
         PendingChange change = state.findUndecidedChange(id);
+        if (change != null
+                && change.getHoldHistory().containers().contains(oldContainer)
+                && !state.mainline.isLanding(id)) {
+            verdicts.getHolds().holdChange(change, HoldReason.CONTAINED);
+        }
         if (change != null && change.holdReason == HoldReason.CONTAINED) {
             HoldHistory history = change.getHoldHistory();
             change.holdHistory = history.withAwaitedChanges(history.awaitedChanges().stream()
@@ -44,7 +74,7 @@ record ContainedChanges(QueueState state, VerdictManager verdicts) {
     }
 
     private void releaseIfUncontained(PendingChange change) {
-        if (change.getHoldHistory().awaitedChanges().stream().anyMatch(id -> state.findUndecidedChange(id) != null)) {
+        if (streamContainers(state, change).findAny().isPresent()) {
             return;
         }
         change.holdHistory = change.getHoldHistory().withAwaitedChanges(List.of());

@@ -16,6 +16,7 @@ import java.util.List;
  * @param awaitsCheck whether the change may not land until a check of the mainline has ended: see {@link RetryOrder}
  * @param slowdownStartMs when the change was first held because its targets time out on the mainline alone, or 0
  * @param isSlowdown whether that is the reason of the latest hold, which only a retry ends
+ * @param containers the changes that have its commits, while it is retried from a hold with {@link HoldReason#CONTAINED}
  */
 public record HoldHistory(
         long firstSequence,
@@ -25,12 +26,14 @@ public record HoldHistory(
         List<ChangeId> awaitedChanges,
         boolean awaitsCheck,
         long slowdownStartMs,
-        boolean isSlowdown) {
+        boolean isSlowdown,
+        List<ChangeId> containers) {
     static final int MAX_AWAITED_CHANGES = 32;
 
     public HoldHistory {
         awaitedChanges =
                 List.copyOf(awaitedChanges.subList(0, Math.min(awaitedChanges.size(), MAX_AWAITED_CHANGES + 1)));
+        containers = List.copyOf(containers);
     }
 
     /** Returns {@code awaitedChanges}, or an empty list if it is truncated. */
@@ -47,13 +50,21 @@ public record HoldHistory(
     }
 
     static HoldHistory createInitial(long sequence, long timeMs) {
-        return new HoldHistory(sequence, timeMs, 0, 0, List.of(), false, 0, false);
+        return new HoldHistory(sequence, timeMs, 0, 0, List.of(), false, 0, false, List.of());
     }
 
     HoldHistory withHold(long timeMs, HoldReason reason) {
         int newSuspectCount = suspectCount + (reason == HoldReason.SUSPECTED ? 1 : 0);
         return new HoldHistory(
-                firstSequence, timeMs, retryCount, newSuspectCount, awaitedChanges, false, slowdownStartMs, false);
+                firstSequence,
+                timeMs,
+                retryCount,
+                newSuspectCount,
+                awaitedChanges,
+                false,
+                slowdownStartMs,
+                false,
+                List.of());
     }
 
     HoldHistory withRetry() {
@@ -65,12 +76,35 @@ public record HoldHistory(
                 awaitedChanges,
                 awaitsCheck,
                 slowdownStartMs,
-                isSlowdown);
+                isSlowdown,
+                containers);
     }
 
     HoldHistory withAwaitedChanges(List<ChangeId> changes) {
         return new HoldHistory(
-                firstSequence, heldAtMs, retryCount, suspectCount, changes, awaitsCheck, slowdownStartMs, isSlowdown);
+                firstSequence,
+                heldAtMs,
+                retryCount,
+                suspectCount,
+                changes,
+                awaitsCheck,
+                slowdownStartMs,
+                isSlowdown,
+                containers);
+    }
+
+    /** Turns the awaited changes into {@code containers}, so that no rule takes them for prerequisites. */
+    HoldHistory withAwaitedChangesAsContainers() {
+        return new HoldHistory(
+                firstSequence,
+                heldAtMs,
+                retryCount,
+                suspectCount,
+                List.of(),
+                awaitsCheck,
+                slowdownStartMs,
+                isSlowdown,
+                awaitedChanges);
     }
 
     HoldHistory withAwaitsCheck(boolean newAwaitsCheck) {
@@ -82,12 +116,21 @@ public record HoldHistory(
                 awaitedChanges,
                 newAwaitsCheck,
                 slowdownStartMs,
-                isSlowdown);
+                isSlowdown,
+                containers);
     }
 
     HoldHistory withSlowdown() {
         long startMs = slowdownStartMs == 0 ? heldAtMs : slowdownStartMs;
         return new HoldHistory(
-                firstSequence, heldAtMs, retryCount, suspectCount, awaitedChanges, awaitsCheck, startMs, true);
+                firstSequence,
+                heldAtMs,
+                retryCount,
+                suspectCount,
+                awaitedChanges,
+                awaitsCheck,
+                startMs,
+                true,
+                containers);
     }
 }

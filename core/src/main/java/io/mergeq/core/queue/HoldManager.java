@@ -29,15 +29,24 @@ public final class HoldManager {
         this.evaluationScheduler = evaluationScheduler;
     }
 
-    /** Holds {@code root} and its stack descendants. If {@code root} is already held, only its reason changes. */
+    /**
+     * Holds {@code root} and its stack descendants. If {@code root} is already held, only its reason changes. A contained change
+     * that is being retried waits for its containers again, whatever {@code reason} is.
+     */
     public void holdChange(PendingChange root, HoldReason reason) {
         NavigableSet<PendingChange> worklist = new TreeSet<>(PendingChange.QUEUE_ORDER);
         for (PendingChange change = root; change != null; change = worklist.pollFirst()) {
-            HoldReason ownReason = change == root ? reason : HoldReason.PARENT_HELD;
+            List<ChangeId> containers = change.getHoldHistory().containers();
+            boolean isContained = containers.stream().anyMatch(id -> state.findUndecidedChange(id) != null);
+            HoldReason ownReason =
+                    isContained ? HoldReason.CONTAINED : change == root ? reason : HoldReason.PARENT_HELD;
             boolean inGraph = change.holdReason == null;
             change.holdReason = ownReason;
             if (state.rulesVersion >= RulesVersion.V4) {
                 change.holdHistory = change.getHoldHistory().withHold(state.timeMs, ownReason);
+            }
+            if (isContained) {
+                change.holdHistory = change.getHoldHistory().withAwaitedChanges(containers);
             }
             state.events.add(new MainlineEvent.ChangeHeld(change.getId(), ownReason));
             if (inGraph) {
@@ -67,7 +76,7 @@ public final class HoldManager {
     /** Holds {@code change}, whose failure does not count while {@code prerequisites} are missing from its builds. */
     void holdForPrerequisites(PendingChange change, List<PendingChange> prerequisites) {
         holdChange(change, HoldReason.PREREQUISITE_HELD);
-        if (state.rulesVersion >= RulesVersion.V4) {
+        if (state.rulesVersion >= RulesVersion.V4 && change.holdReason == HoldReason.PREREQUISITE_HELD) {
             change.holdHistory = change.getHoldHistory()
                     .withAwaitedChanges(
                             prerequisites.stream().map(PendingChange::getId).toList());
@@ -86,6 +95,13 @@ public final class HoldManager {
         if (root.holdReason == null || hasHeldParent(root)) {
             throw new CommandRejectedException(
                     Rejection.Reason.INVALID_ARGUMENT, "change " + root + " is not held, or its stack parent is");
+        }
+        if (root.holdReason == HoldReason.CONTAINED) {
+            if (!ContainedChanges.areContainersHeld(state, root)) {
+                throw new CommandRejectedException(
+                        Rejection.Reason.INVALID_ARGUMENT, "a change that contains " + root + " may still land first");
+            }
+            root.holdHistory = root.getHoldHistory().withAwaitedChangesAsContainers();
         }
         root.holdHistory = root.getHoldHistory().withRetry();
         releaseChanges(root::equals);

@@ -70,9 +70,11 @@ final class PrerequisiteRule {
 
     /** Returns the held changes that were accepted before {@code change}. */
     static Stream<PendingChange> streamHeldPredecessors(QueueState state, PendingChange change) {
-        // The container of a contained change has its content.
-        Stream<PendingChange> heldChanges =
-                state.mainline.heldChanges.values().stream().filter(held -> held.holdReason != HoldReason.CONTAINED);
+        // An earlier container provides the content of a contained change. One that has superseded it may be later.
+        Stream<PendingChange> heldChanges = state.mainline.heldChanges.values().stream()
+                .filter(held -> held.holdReason != HoldReason.CONTAINED
+                        || ContainedChanges.streamContainers(state, held)
+                                .allMatch(container -> isAcceptedBefore(change, container)));
         if (state.rulesVersion >= RulesVersion.V4) {
             // A change that arrives while an earlier one no longer merges was not written on top of it.
             return heldChanges.filter(held -> isAcceptedBefore(held, change)
@@ -118,6 +120,7 @@ final class PrerequisiteRule {
 
     private static boolean mayProvideContent(@Nullable Verdict verdict) {
         return verdict instanceof Verdict.Landed
+                || (verdict instanceof Verdict.Failed failed && failed.reason() == FailureReason.EMPTY_DIFF)
                 || (verdict instanceof Verdict.Cancelled cancelled && cancelled.supersededBy() != null);
     }
 

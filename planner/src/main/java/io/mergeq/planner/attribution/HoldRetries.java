@@ -13,6 +13,7 @@ import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.JobLedger;
 import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ContainedChanges;
 import io.mergeq.core.queue.HoldHistory;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.PrerequisiteTrial;
@@ -165,10 +166,24 @@ final class HoldRetries implements Monitor {
             case MAINLINE_BROKEN ->
                 !history.isSlowdown() && hasFailedOnlyOnRepairedTargets(change) ? history.heldAtMs() : retryAtMs;
             case PREREQUISITE_HELD -> attribution.getMainlineFault() != null ? retryAtMs : Long.MAX_VALUE;
-            case MAINLINE_REWRITTEN, MAINLINE_UNVERIFIED -> isAwaitingPushCheck() ? Long.MAX_VALUE : retryAtMs;
+            case MAINLINE_REWRITTEN, MAINLINE_UNVERIFIED -> isAwaitingPushCheck(change) ? Long.MAX_VALUE : retryAtMs;
             case REWRITE_CONFLICT -> history.heldAtMs() + AttributionCommand.RetryHeldChange.REWRITE_CONFLICT_DELAY_MS;
-            case SUSPECTED, PARENT_HELD, GRAPH_EXTENDED, CONTAINED -> Long.MAX_VALUE;
+            case CONTAINED -> {
+                if (!ContainedChanges.areContainersHeld(queue, change) || !mayEndOtherHolds(change)) {
+                    yield Long.MAX_VALUE;
+                }
+                yield history.retryCount() == 0 ? history.heldAtMs() : retryAtMs;
+            }
+            case SUSPECTED, PARENT_HELD, GRAPH_EXTENDED -> Long.MAX_VALUE;
         };
+    }
+
+    /** Returns whether {@code change} may be the fix of the mainline, or the prerequisite of a held change. */
+    private boolean mayEndOtherHolds(PendingChange change) {
+        return attribution.hasBreakageOn(change.getSpec().targets())
+                || queue.getMainline().getHeldChanges().stream()
+                        .anyMatch(other -> other.getHoldReason() == HoldReason.PREREQUISITE_HELD
+                                && other.getHoldHistory().awaitedChanges().contains(change.getId()));
     }
 
     /** Such a change may be the fix of the targets that are still broken. One that lost builds says nothing about them. */
@@ -183,8 +198,9 @@ final class HoldRetries implements Monitor {
     }
 
     /** A check takes the next free slot, unless its targets are broken or it cannot run. */
-    private boolean isAwaitingPushCheck() {
-        return !checks.listRunningChecks(AttributionCheck.Purpose.DIRECT_PUSH).isEmpty()
+    private boolean isAwaitingPushCheck(PendingChange change) {
+        return (!checks.listRunningChecks(AttributionCheck.Purpose.DIRECT_PUSH).isEmpty()
+                        && !attribution.hasMainlineFaultOn(change.getSpec().targets()))
                 || (attribution.getMainlineFault() == null && queue.getLedger().getFreeSlotCount() == 0);
     }
 

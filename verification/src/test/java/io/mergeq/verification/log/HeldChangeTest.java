@@ -14,14 +14,18 @@ import io.mergeq.core.ledger.MergeFailure;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.mainline.MainlineBreakage;
 import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.BranchSubmission;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
 import io.mergeq.planner.Policy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -303,6 +307,118 @@ class HeldChangeTest {
 
         assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("defective");
         assertThat(farm.listEvents(LogEvent.MainlineBroken.class)).isEmpty();
+    }
+
+    @Test
+    void pushesToAnotherTargetDoNotProlongTheHoldOfAForcePush() {
+        farm.pushDirectly();
+        farm.setModel(
+                run -> run.targets().contains("app") && !run.tree().contains("fix") ? createFailure("app") : PASS);
+        farm.submitChange("fix", "app");
+        MainlineUpdate rewrite = new MainlineUpdate(
+                farm.queue.getMainline().getCommit(), "rewritten", true, List.of("app"), false, List.of(), List.of());
+        farm.applyCommand(new MainlineCommand.UpdateMainline(rewrite, farm.queue.getNextSequence()));
+        for (int index = 0; index < 30; index++) {
+            farm.runSeconds(4);
+            farm.pushDirectly("lib");
+        }
+
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("fix");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ADAPTIVE, false", "ADAPTIVE, true", "BEST_FIRST, true", "SINGLE_PATH, false", "NO_SPECULATION, true"})
+    void fixLandsAlthoughAHeldChangeContainsIt(Policy policy, boolean isSubmittedBeforeHold) {
+        farm = new VirtualFarm(policy, 2, 4);
+        farm.pushDirectly();
+        farm.setModel(run -> run.tree().contains("fix") && !run.tree().contains("whole") ? PASS : createFailure("app"));
+        farm.submitChange("whole", "app");
+        if (!isSubmittedBeforeHold) {
+            waitUntilHeld("whole");
+        }
+        submitBranch("fix", null, List.of("whole"), List.of());
+        farm.runMinutes(5);
+
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("fix");
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("whole");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "5, false", "5, true", "15, false", "300, false", "300, true"})
+    void containedChangeThatIsNoFixStaysBehindItsContainer(int repairDelayS, boolean isSuperseded) {
+        farm.pushDirectly();
+        farm.setModel(run -> isBroken ? createFailure("app") : PASS);
+        farm.submitChange("whole", "app");
+        submitBranch("part", null, List.of("whole"), List.of());
+        waitUntilHeld("whole");
+        farm.runSeconds(repairDelayS);
+        if (isSuperseded) {
+            submitBranch("successor", "whole", List.of(), List.of("part"));
+        }
+        isBroken = false;
+        farm.runMinutes(3);
+
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly(isSuperseded ? "successor" : "whole");
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("part");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changeWaitsForAContainedPrerequisiteWhoseContainerIsLater(boolean doesContainerNeedIt) {
+        farm.pushDirectly();
+        farm.setModel(run -> {
+            boolean lacksLibrary =
+                    !run.tree().contains("library") && !run.tree().contains("successor");
+            boolean fails = run.tree().contains("caller")
+                    ? lacksLibrary
+                    : doesContainerNeedIt && run.tree().contains("successor");
+            return fails ? createFailure("app") : PASS;
+        });
+        farm.submitChange("whole", "app");
+        submitBranch("library", null, List.of("whole"), List.of());
+        farm.submitChange("caller", "app");
+        submitBranch("successor", "whole", List.of(), List.of("library"));
+        farm.runMinutes(5);
+
+        assertThat(farm.listChanges(FinalState.LANDED))
+                .isEqualTo(
+                        doesContainerNeedIt
+                                ? List.of("library", "caller", "successor")
+                                : List.of("successor", "caller"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, Integer.MAX_VALUE})
+    void jobsThatNeverPassFailAChangeOnlyAfterFiveFailures(int failureCount) {
+        farm = new VirtualFarm(Policy.DEFAULT, 1, 1);
+        farm.enableOneBuildWorkers();
+        farm.setModel(run -> PASS);
+        farm.submitChange("earlier", "app");
+        farm.runMinutes(1);
+        AtomicInteger buildCount = new AtomicInteger();
+        farm.setModel(run -> run.tree().contains("change") && buildCount.getAndIncrement() < failureCount
+                ? createFailure("app")
+                : PASS);
+        farm.submitChange("change", "app");
+        farm.runMinutes(5);
+
+        assertThat(farm.listChanges(failureCount == 4 ? FinalState.LANDED : FinalState.FAILED))
+                .contains("change");
+    }
+
+    private void submitBranch(String id, String supersededId, List<String> containers, List<String> containedChanges) {
+        ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", List.of("app"), 1, null);
+        farm.applyCommand(new Command.SubmitBranch(new BranchSubmission(
+                new Submission(spec, new Payload("test/1", "", List.of()), "author", id),
+                farm.queue.getNextSequence(),
+                farm.queue.getMainline().getCommit(),
+                Long.MAX_VALUE,
+                supersededId == null ? null : new ChangeId(supersededId),
+                false,
+                null,
+                List.of(),
+                containers.stream().map(ChangeId::new).toList(),
+                containedChanges.stream().map(ChangeId::new).toList())));
     }
 
     /** Holds changes of {@code lib} and {@code app} for the broken {@code lib}, and then submits a change of {@code app}. */
