@@ -14,7 +14,7 @@ causes. Rules version 4 and the leader's monitors now follow the two tables belo
 | `suspected` | Its former dependencies are final |
 | `prerequisite_held` | The earlier changes are released. It is retried while the mainline has a fault, because it may be the fix, and fails if it [fails with them too](bug-verdict-held-change-delays-verdicts.md) |
 | `parent_held` | Its parent's exit |
-| `contained` | The verdicts of the changes that [have its commits](bug-k37-contained-branch-fails.md) |
+| `contained` | The verdicts of the changes that [have its commits](bug-k37-contained-branch-fails.md). It is [retried](bug-verdict-contained-fix-never-lands.md) while they are held, if it may be the fix or a prerequisite |
 | A deferred failure | A check and a confirming build. Without a trusted active worker, a new check. On a broken target, a hold |
 | Required passes | Every policy funds them |
 | Lost builds | After 8 the failure is deferred, and confirming builds visit each worker |

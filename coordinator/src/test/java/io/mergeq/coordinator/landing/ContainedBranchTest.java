@@ -111,6 +111,18 @@ class ContainedBranchTest {
     }
 
     @Test
+    void landsIfSuccessorOfContainerLacksItsChild() throws IOException {
+        submitBranches("whole", "first", "second");
+        history.pushCommit("whole", "first", Map.of("y/other", "1"));
+
+        history.branches.submitBranch("whole", new ChangeId("rewritten"));
+
+        assertThat(history.landBranch("first")).isEqualTo(FIRST);
+        assertThat(history.landBranch("second")).isEqualTo(SECOND);
+        assertThat(history.landBranch("rewritten")).containsOnlyKeys("y/other");
+    }
+
+    @Test
     void landsIfSuccessorOfContainerLacksItsCommits() throws IOException {
         submitBranches("whole", "first");
         history.pushCommit("whole", "main", Map.of("y/other", "1"));

@@ -84,7 +84,7 @@ record BranchStack(
         String tip = branch.tip().id();
         // A container of the branch may wait for those changes.
         List<AcceptedBranch> inherited = containers.isEmpty()
-                ? listInheritedChanges(candidates, previous, Sets.difference(commitIds, Set.of(tip)))
+                ? listInheritedChanges(candidates, pending, previous, Sets.difference(commitIds, Set.of(tip)))
                 : List.of();
         List<AcceptedBranch> contained = omitContainedChanges(candidates).stream()
                 .filter(other -> !inherited.contains(other))
@@ -121,7 +121,7 @@ record BranchStack(
 
     /** Returns the {@code candidates} that {@code previous} contains, if all of them end in {@code innerCommits} of its successor. */
     private static List<AcceptedBranch> listInheritedChanges(
-            List<AcceptedBranch> candidates, @Nullable AcceptedBranch previous, Set<String> innerCommits) {
+            List<AcceptedBranch> candidates, Collection<AcceptedBranch> pending, @Nullable AcceptedBranch previous, Set<String> innerCommits) {
         List<AcceptedBranch> changes = candidates.stream()
                 .filter(other -> previous != null
                         && previous.analysis()
@@ -129,8 +129,8 @@ record BranchStack(
                                 .contains(other.change().commit())
                         && !previous.change().commit().equals(other.change().commit()))
                 .toList();
-        // The successor may be stacked on such a child, and must not wait for a change that waits for it.
-        boolean hasOtherChild = candidates.stream()
+        // Such a child would wait for the successor, which may wait for it, and would fail if the successor landed its parent's commits.
+        boolean hasOtherChild = pending.stream()
                 .anyMatch(other -> !changes.contains(other)
                         && changes.stream()
                                 .anyMatch(change ->
