@@ -69,20 +69,22 @@ public final class ContainedChanges {
                 verdicts.resolveChange(change, new Verdict.Failed(FailureReason.EMPTY_DIFF, message, null, null, null));
             }
         } else {
-            changes.forEach(this::releaseIfUncontained);
+            releaseChanges(changes.stream()
+                    .filter(change -> streamContainers(state, change).findAny().isEmpty())
+                    .toList());
         }
     }
 
-    private void releaseIfUncontained(PendingChange change) {
-        if (streamContainers(state, change).findAny().isPresent()) {
+    /** Releases all at once, so that a later stack child of one does not overtake another. */
+    private void releaseChanges(List<PendingChange> changes) {
+        if (changes.isEmpty()) {
             return;
         }
-        change.holdHistory = change.getHoldHistory().withAwaitedChanges(List.of());
         HoldManager holds = verdicts.getHolds();
-        if (holds.hasHeldParent(change)) {
-            holds.holdChange(change, HoldReason.PARENT_HELD);
-        } else {
-            holds.releaseChanges(change::equals);
-        }
+        changes.forEach(change -> change.holdHistory = change.getHoldHistory().withAwaitedChanges(List.of()));
+        holds.releaseChanges(changes::contains);
+        changes.stream()
+                .filter(change -> change.holdReason != null)
+                .forEachOrdered(change -> holds.holdChange(change, HoldReason.PARENT_HELD));
     }
 }

@@ -72,9 +72,10 @@ final class PrerequisiteRule {
     static Stream<PendingChange> streamHeldPredecessors(QueueState state, PendingChange change) {
         // An earlier container provides the content of a contained change. One that has superseded it may be later.
         Stream<PendingChange> heldChanges = state.mainline.heldChanges.values().stream()
-                .filter(held -> streamHeldStack(state, held).allMatch(member -> member.holdReason != HoldReason.CONTAINED
-                        || ContainedChanges.streamContainers(state, member)
-                                .allMatch(container -> isAcceptedBefore(change, container))));
+                .filter(held -> streamHeldStack(state, held)
+                        .allMatch(member -> member.holdReason != HoldReason.CONTAINED
+                                || ContainedChanges.streamContainers(state, member)
+                                        .allMatch(container -> isAcceptedBefore(change, container))));
         if (state.rulesVersion >= RulesVersion.V4) {
             // A change that arrives while an earlier one no longer merges was not written on top of it.
             return heldChanges.filter(held -> isAcceptedBefore(held, change)

@@ -121,7 +121,10 @@ record BranchStack(
 
     /** Returns the {@code candidates} that {@code previous} contains, if all of them end in {@code innerCommits} of its successor. */
     private static List<AcceptedBranch> listInheritedChanges(
-            List<AcceptedBranch> candidates, Collection<AcceptedBranch> pending, @Nullable AcceptedBranch previous, Set<String> innerCommits) {
+            List<AcceptedBranch> candidates,
+            Collection<AcceptedBranch> pending,
+            @Nullable AcceptedBranch previous,
+            Set<String> innerCommits) {
         List<AcceptedBranch> changes = candidates.stream()
                 .filter(other -> previous != null
                         && previous.analysis()
@@ -129,7 +132,8 @@ record BranchStack(
                                 .contains(other.change().commit())
                         && !previous.change().commit().equals(other.change().commit()))
                 .toList();
-        // Such a child would wait for the successor, which may wait for it, and would fail if the successor landed its parent's commits.
+        // Such a child would wait for the successor, which may wait for it, and would fail if the successor landed its
+        // parent's commits.
         boolean hasOtherChild = pending.stream()
                 .anyMatch(other -> !changes.contains(other)
                         && changes.stream()

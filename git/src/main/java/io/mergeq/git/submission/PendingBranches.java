@@ -47,11 +47,17 @@ final class PendingBranches {
             return Collections.unmodifiableMap(impacts);
         }
 
-        /** Returns {@code baseId} and the changes that have the name or a commit of {@code branch}, with their pending ancestors. */
+        /**
+         * Returns {@code baseId} and the changes that have the name or a commit of {@code branch}, with their pending ancestors, and
+         * the changes that share a commit with the pending change of that name.
+         */
         Collection<AcceptedBranch> findRelatedChanges(FetchedBranch branch, @Nullable ChangeId baseId) {
             Map<ChangeId, AcceptedBranch> related = new LinkedHashMap<>();
+            Stream<String> previousCommits = findChangeOfBranch(branch.name()).flatMap(this::findSubmission).stream()
+                    .flatMap(previous -> AcceptedBranch.fromSubmission(previous).analysis().ownCommits().stream());
             for (ChangeId id : Stream.concat(
-                            branch.listKeys().stream().flatMap(key -> idsByKey.get(key).stream()),
+                            Stream.concat(branch.listKeys().stream(), previousCommits)
+                                    .flatMap(key -> idsByKey.get(key).stream()),
                             Stream.ofNullable(baseId))
                     .toList()) {
                 for (Submission member = submissions.get(id);
