@@ -9,6 +9,7 @@ of which the queue has no record. That covers a second attempt, a superseding ch
 
 Marking such a change as landed was not built: after a rewrite of the whole history, an old landing would pass for that of a branch which repeats it on purpose.
 
-**Limit.** A restored change whose own commit was pushed directly and then removed still lands. The records have no order with its submission, and the same branch is accepted after an accidental push.
+The tester also showed a restored change whose own commit had been pushed directly and then removed (`ops-restore-relands-removed-commits`). It now fails too. The same branch is accepted after an accidental push,
+and the records have no time, so the payload's new field `repeats_removed_commit` says whether the removal preceded the submission.
 
-**Test.** `RestoredQueueTest.failsRestoredChangeWhoseCommitsLandedUnderAnotherId`.
+**Tests.** `RestoredQueueTest.failsRestoredChangeWhoseCommitsLandedUnderAnotherId` and `landsRemovedDirectPushOnlyIfItWasSubmittedAfterItsRemoval`.

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param submitter the user who submitted it; empty if unknown
  * @param subject precedes the messages of its commits, or replaces them if it ends with a line feed; may be empty
  * @param tagVersion the remote's tags at submission; null if unknown, or if they are few enough to list for every build
+ * @param repeatsRemovedCommit whether a force-push had already removed {@code commit} from the mainline at submission
  */
 public record GitChange(
         String branch,
@@ -31,7 +32,8 @@ public record GitChange(
         String pathDigest,
         String submitter,
         String subject,
-        @Nullable TagVersion tagVersion) {
+        @Nullable TagVersion tagVersion,
+        boolean repeatsRemovedCommit) {
     private static final String PAYLOAD_TYPE = "git/2";
 
     /** The same format, in a build request. Workers of release 0.4 and earlier refuse it, as they would build another tree. */
@@ -51,7 +53,7 @@ public record GitChange(
     }
 
     public GitChange(String branch, String commit, List<String> baseCommits) {
-        this(branch, commit, baseCommits, List.of(), List.of(), ComputedBase.NONE, "", "", "", null);
+        this(branch, commit, baseCommits, List.of(), List.of(), ComputedBase.NONE, "", "", "", null, false);
     }
 
     public GitChange withSubmission(String newPathDigest, String newSubmitter, String newSubject) {
@@ -62,7 +64,8 @@ public record GitChange(
         return copyBranch(pathDigest, submitter, subject, newTagVersion);
     }
 
-    public GitChange addMergeBases(List<String> commits) {
+    /** Adds what force-pushes had removed at submission: the merge bases {@code commits}, and {@code commit} if {@code isRemoved}. */
+    public GitChange withRemovedCommits(List<String> commits, boolean isRemoved) {
         List<String> bases =
                 Stream.concat(mergeBases.stream(), commits.stream()).toList();
         return new GitChange(
@@ -75,12 +78,23 @@ public record GitChange(
                 pathDigest,
                 submitter,
                 subject,
-                tagVersion);
+                tagVersion,
+                isRemoved);
     }
 
     private GitChange copyBranch(String digest, String user, String text, @Nullable TagVersion tags) {
         return new GitChange(
-                branch, commit, baseCommits, landedCommits, mergeBases, computedBase, digest, user, text, tags);
+                branch,
+                commit,
+                baseCommits,
+                landedCommits,
+                mergeBases,
+                computedBase,
+                digest,
+                user,
+                text,
+                tags,
+                repeatsRemovedCommit);
     }
 
     /**
@@ -152,7 +166,8 @@ public record GitChange(
                         ? new TagVersion(
                                 change.getTagVersion().getDigest(),
                                 change.getTagVersion().getListedAtMs())
-                        : null);
+                        : null,
+                change.getRepeatsRemovedCommit());
     }
 
     public GitChangeProto.GitChange.Builder toProto() {
@@ -164,7 +179,8 @@ public record GitChange(
                 .addAllMergeBases(mergeBases)
                 .setPathDigest(pathDigest)
                 .setSubmitter(submitter)
-                .setSubject(subject);
+                .setSubject(subject)
+                .setRepeatsRemovedCommit(repeatsRemovedCommit);
         if (!computedBase.equals(ComputedBase.NONE)) {
             builder.setComputedBase(computedBase.toProto());
         }

@@ -265,6 +265,32 @@ class RestoredQueueTest {
         assertThat(remote.resolveRevision("main")).isEqualTo(tip);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void landsRemovedDirectPushOnlyIfItWasSubmittedAfterItsRemoval(boolean isSubmittedAfter) throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        String commit = history.pushCommit("direct", "main", FEATURE);
+        if (isSubmittedAfter) {
+            history.moveMainline(commit);
+            history.moveMainline(oldTip);
+        }
+        history.branches.submitBranch("direct");
+        LandingFixture.Backup backup = queue.createBackup();
+        if (!isSubmittedAfter) {
+            history.moveMainline(commit);
+            history.moveMainline(oldTip);
+        }
+        backup.restoreQueue();
+
+        history.resolveChange("direct");
+
+        if (isSubmittedAfter) {
+            queue.assertLanded("direct");
+        } else {
+            queue.assertFailed("direct", FailureReason.MERGE_CONFLICT, commit + ", which a force-push removed");
+        }
+    }
+
     @Test
     void followsForcePushWhoseRecordExceedsMessageLimitOfHook() throws IOException {
         String oldTip = remote.resolveRevision("main");

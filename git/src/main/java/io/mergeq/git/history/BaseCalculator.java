@@ -93,7 +93,8 @@ public final class BaseCalculator {
                 "",
                 "",
                 "",
-                null);
+                null,
+                false);
     }
 
     private @Nullable String findTreeOfGitMerge(List<String> commits) throws GitException {

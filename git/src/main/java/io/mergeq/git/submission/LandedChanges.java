@@ -154,7 +154,7 @@ final class LandedChanges {
                 graph.selectCommits(Lists.transform(stack.ownCommits(), FetchedBranch.Commit::id));
         landedCommits.requireKnownLandings(
                 ownCommits, Set.copyOf(Lists.transform(stack.ancestors(), AcceptedBranch::getId)));
-        removedLandings.requireNoRemovedCommits(
+        boolean isRemoved = removedLandings.checkRemovedCommits(
                 commits.landings().values().stream().reduce(ownCommits, CommitGraph.CommitSet::minus),
                 graph.getForkPoint(),
                 stack.previous() == null
@@ -169,16 +169,17 @@ final class LandedChanges {
         }
         landedCommits.requireNoReapplication(commits, ownCommits);
         GitChange change = BaseCalculator.createChange(mirror, graph, name, commits, ownCommits);
-        if (stack.previous() == null) {
-            return change;
-        }
         // Only the superseded change shows that these commits were on the mainline before a force-push.
-        return change.addMergeBases(
-                graph.selectCommits(stack.previous().change().mergeBases())
+        return change.withRemovedCommits(
+                graph.selectCommits(
+                                stack.previous() == null
+                                        ? List.of()
+                                        : stack.previous().change().mergeBases())
                         .addAncestors()
                         .intersect(commits.unlanded().minus(ownCommits))
                         .findTips()
-                        .listIds());
+                        .listIds(),
+                isRemoved);
     }
 
     /**

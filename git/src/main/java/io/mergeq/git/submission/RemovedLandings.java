@@ -31,21 +31,24 @@ import org.jspecify.annotations.Nullable;
 record RemovedLandings(
         Mirror mirror, SubmissionQueue queue, CommitOptions options, SubmissionLog.Read state, FetchedBranch branch) {
     /**
-     * Throws if one of {@code ownCommits} was on the mainline, or had landed.
+     * Throws if one of {@code ownCommits} was on the mainline, or had landed, unless the branch repeats it on purpose. Returns whether
+     * a force-push has removed the tip of the branch.
      *
      * @param ownCommits own commits of the branch that no commit of the mainline lists
      * @param forkPoint a mainline commit that precedes them
      * @param supersededCommits the own commits of the branch's pending change
      */
-    void requireNoRemovedCommits(CommitSet ownCommits, String forkPoint, List<String> supersededCommits)
+    boolean checkRemovedCommits(CommitSet ownCommits, String forkPoint, List<String> supersededCommits)
             throws GitException {
         Map<String, ChangeId> idsByCommit = new HashMap<>();
         Set<String> pushedCommits = new HashSet<>();
+        boolean isTipRemoved = false;
         if (!ownCommits.isEmpty() && (state.restored() || mayBeRewritten())) {
             for (MoveRecords.RemovedCommit removed : new MoveRecords(mirror).readRemovedCommits()) {
                 pushedCommits.add(removed.id());
                 removed.listedCommits().forEach(id -> idsByCommit.put(id, removed.change()));
             }
+            isTipRemoved = pushedCommits.contains(branch.tip().id());
             supersededCommits.forEach(pushedCommits::remove);
             if (isWithdrawnPush(ownCommits, pushedCommits)) {
                 pushedCommits.clear();
@@ -77,6 +80,7 @@ record RemovedLandings(
                                 + "); cherry-pick the commits that should land onto the mainline, and submit them");
             }
         }
+        return isTipRemoved;
     }
 
     /** Returns whether the branch consists of removed commits of one author, who submits what was pushed by accident. */
