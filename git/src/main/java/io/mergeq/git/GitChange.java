@@ -64,7 +64,7 @@ public record GitChange(
         return copyBranch(pathDigest, submitter, subject, newTagVersion);
     }
 
-    /** Adds what force-pushes had removed at submission: the merge bases {@code commits}, and {@code commit} if {@code isRemoved}. */
+    /** Adds what force-pushes had removed at submission: the merge bases {@code commits}, and the tip if {@code isRemoved}. */
     public GitChange withRemovedCommits(List<String> commits, boolean isRemoved) {
         List<String> bases =
                 Stream.concat(mergeBases.stream(), commits.stream()).toList();

@@ -124,7 +124,7 @@ class CurrentGraphTest {
     @ParameterizedTest
     @ValueSource(strings = {"landing", "direct push", "absent"})
     void rebuildsAChangeThatGainsADependencyOnlyAfterAnother(String dependency) throws IOException {
-        BranchFixture branches = enableJointDependency();
+        BranchFixture branches = enableJointDependency("y/package");
         if (dependency.equals("landing")) {
             branches.submitNewBranch("import", "main", Map.of("y/package", "1"));
         }
@@ -146,6 +146,29 @@ class CurrentGraphTest {
             branches.buildAndLand("caller", "later");
         }
         assertThat(queue.remote.listLandedChangeIds()).endsWith("caller", "later");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebuildsAChangeOnceIfAFileOfAnotherTargetEnablesItsDependency(boolean isPushed) throws IOException {
+        BranchFixture branches = enableJointDependency("z/members");
+        if (!isPushed) {
+            branches.submitNewBranch("register", "main", Map.of("z/members", "y"));
+        }
+        branches.submitNewBranch("caller", "main", Map.of("x/uses", "y"));
+        queue.runBuilds("caller");
+        if (isPushed) {
+            queue.remote.pushToMainline(Map.of("z/members", "y"));
+        } else {
+            queue.runBuilds("register");
+        }
+        queue.runLander();
+        assertThat(queue.remote.listLandedChangeIds()).doesNotContain("caller");
+
+        queue.runBuilds("caller");
+        queue.remote.pushToMainline(Map.of("z/unrelated", "1"));
+        queue.runLander();
+        assertThat(queue.remote.listLandedChangeIds()).endsWith("caller");
     }
 
     @Test
@@ -175,17 +198,17 @@ class CurrentGraphTest {
         assertThat(queue.getChange("caller").getSpec().affectsAllTargets()).isTrue();
     }
 
-    /** Makes {@code x} depend on {@code y} once the files {@code x/uses} and {@code y/package} both exist. */
-    private BranchFixture enableJointDependency() throws IOException {
+    /** Makes {@code x} depend on {@code y} once the files {@code x/uses} and {@code path} both exist. */
+    private BranchFixture enableJointDependency(String path) throws IOException {
         queue.targetCommand =
-                Optional.of("if [ -e x/uses ] && [ -e y/package ]; then edge=', dependencies: [y]'; else edge=; fi;"
+                Optional.of("if [ -e x/uses ] && [ -e " + path + " ]; then edge=', dependencies: [y]'; else edge=; fi;"
                         + " sed \"s|\\[x/]|&$edge|\" .mergeq/targets.yaml");
         queue.replaceLeader();
         return new BranchFixture(queue);
     }
 
     private BranchFixture submitImportAndCaller() throws IOException {
-        BranchFixture branches = enableJointDependency();
+        BranchFixture branches = enableJointDependency("y/package");
         branches.submitNewBranch("import", "main", Map.of("y/package", "1"));
         branches.submitNewBranch("caller", "main", Map.of("x/uses", "y"));
         return branches;

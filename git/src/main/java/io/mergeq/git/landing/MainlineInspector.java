@@ -9,6 +9,7 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ApplyResult;
+import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
@@ -145,8 +146,21 @@ public final class MainlineInspector {
             return Optional.empty();
         }
         Set<String> extendedTargets = findExtendedTargets(change, impact);
-        return Optional.of(new OutdatedBuilds(mirror, history)
-                .findHeads(commit + "^", builds, paths -> diff.mayAffectTargets(paths, extendedTargets)));
+        OutdatedBuilds.Inputs inputs = new OutdatedBuilds.Inputs() {
+            @Override
+            public boolean containsAnyPath(Set<String> paths) {
+                return diff.mayAffectTargets(paths, extendedTargets);
+            }
+
+            @Override
+            public boolean isDefinedDifferently(String base) throws GitException {
+                ApplyResult trial = new ChangeApplier(mirror)
+                        .applyChanges(base, List.of(change.toTreeChange()), ChangeApplier.TRIAL_TIME_S);
+                return trial.failure() != null
+                        || analyzer.analyzeDiff(trial.tip(), commit).mayRedefineInputs(extendedTargets);
+            }
+        };
+        return Optional.of(new OutdatedBuilds(mirror, history).findHeads(commit + "^", builds, inputs));
     }
 
     private static boolean listsTargets(Submission change, TargetImpact impact) {

@@ -88,6 +88,12 @@ public final class DiffAnalysis {
                 || !Collections.disjoint(union.findTransitiveDependents(union.findOwners(paths)), names);
     }
 
+    /** Returns whether this diff may change the definition of one of the targets {@code names}, or of their dependencies. */
+    public boolean mayRedefineInputs(Set<String> names) {
+        GraphUnion union = new GraphUnion(List.of(before, after));
+        return failure != null || !Collections.disjoint(union.findTransitiveDependents(redefinedTargets), names);
+    }
+
     public String computePathDigest() {
         return ModifiedPaths.computeDigest(diff.paths());
     }
