@@ -82,7 +82,7 @@ record MembershipRoutes(MembershipService members, PeerDirectory peers) {
             return "Every acknowledged request was synced on a survivor. Requests are lost only if a survivor's disk has also been"
                     + " erased, damaged or replaced with an older copy.";
         }
-        return "The lost coordinators could acknowledge requests without the survivors. "
+        return "The lost coordinators could acknowledge requests without the survivors whose disks are intact. "
                 + plan.lastEntryTimeMs()
                         .map(timeMs -> "Any request or verdict after the survivors' last log entry, from "
                                 + Instant.ofEpochMilli(timeMs) + " or later, is lost.")

@@ -10,6 +10,7 @@ import io.mergeq.replication.MembershipService;
 import io.mergeq.replication.RecoveryPlan;
 import io.mergeq.replication.ReplicationException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +32,7 @@ record ClusterRecovery(
         IncarnationTable incarnations,
         LogCopier copier,
         LogReader reader,
+        StorageRecovery recovery,
         LogStateMachine<?> stateMachine) {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterRecovery.class);
 
@@ -71,8 +73,19 @@ record ClusterRecovery(
         boolean knowsVoters = unknownIds.isEmpty()
                 && (round.ownState().logPosition().index() > 0
                         || round.getMaxPeerPosition().index() > 0);
-        if (lossTimeMs.isEmpty()
-                && (!knowsVoters || membership.hasAnyMajority(Sets.union(lostIds, incarnations.getRemovedIds())))) {
+        Set<String> idsWithoutData = new HashSet<>(Sets.union(lostIds, incarnations.getRemovedIds()));
+        if (!hasLeader) {
+            idsWithoutData.addAll(findSurvivorsWithoutData(round, responses));
+        }
+        if (lossTimeMs.isEmpty() && (!knowsVoters || membership.hasAnyMajority(idsWithoutData))) {
+            if (!hasEntries(round.ownState().logPosition().index())
+                    && hasEntries(round.getMaxPeerPosition().index())) {
+                // The client then asks the next coordinator.
+                throw new ReplicationException(
+                        ReplicationException.Reason.UNAVAILABLE,
+                        node.getMemberId() + " has no log, so it cannot tell what is lost; send the request to "
+                                + round.findMostRecentPeerId().orElseThrow());
+            }
             lossTimeMs =
                     Optional.of(computeLossTimeMs(round.findMostRecentPeerId().isPresent()));
         }
@@ -89,6 +102,23 @@ record ClusterRecovery(
             }
         }
         return new RecoveryPlan(survivorIds, lossTimeMs.isPresent(), lossTimeMs.filter(timeMs -> timeMs > 0));
+    }
+
+    /** Returns the answering members, including this one, that may have lost entries which they had acknowledged. */
+    private Set<String> findSurvivorsWithoutData(PollingRound round, Map<String, PeerStateResponse> responses) {
+        Set<String> memberIds = new HashSet<>(Maps.filterValues(
+                        responses, response -> response.getRecovering() || !hasEntries(response.getLastLogIndex()))
+                .keySet());
+        if (recovery.isRecovering()
+                || !hasEntries(round.ownState().logPosition().index())) {
+            memberIds.add(node.getMemberId());
+        }
+        return memberIds;
+    }
+
+    /** The first index holds only the members of a new cluster, or the snapshot of a restore. */
+    private static boolean hasEntries(long lastLogIndex) {
+        return lastLogIndex > InitialSnapshot.POSITION.index();
     }
 
     /** Replaces the voters if the survivors are no quorum of them. */

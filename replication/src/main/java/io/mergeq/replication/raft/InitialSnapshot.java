@@ -26,13 +26,14 @@ import java.nio.file.StandardCopyOption;
  * <p>The first start writes every file that changes later, so that another copy of the initial directory overwrites none.
  */
 public final class InitialSnapshot {
-    private static final LogPosition POSITION = new LogPosition(1, 1);
+    static final LogPosition POSITION = new LogPosition(1, 1);
 
     private static final String MARKER_FILE = "restored";
+    private static final String APPLIED_MARKER_FILE = MARKER_FILE + ".applied";
 
     private InitialSnapshot() {}
 
-    /** Creates the Raft {@code directory}, which must not exist, with {@code state} as its snapshot, in {@code epoch}. The first start verifies its content, and raises the epoch to its time. */
+    /** Creates the Raft {@code directory}, which must not exist, with {@code state} as its snapshot, in {@code epoch}. The first start verifies its content. */
     public static void createStorage(Path directory, TransportOptions cluster, CapturedSnapshot state, long epoch)
             throws IOException {
         RaftSettings.setSystemProperties();
@@ -64,7 +65,7 @@ public final class InitialSnapshot {
     /** Writes the epoch and the vote of a directory from {@link #createStorage}, unless an earlier start has done so. */
     static void completeStorage(Path directory, IncarnationTable incarnations) throws IOException {
         Path marker = directory.resolve(MARKER_FILE);
-        Path appliedMarker = directory.resolve(MARKER_FILE + ".applied");
+        Path appliedMarker = directory.resolve(APPLIED_MARKER_FILE);
         if (Files.notExists(marker)) {
             return;
         }
@@ -78,11 +79,15 @@ public final class InitialSnapshot {
                 throw new IOException(marker + " is damaged; restore the backup again");
             }
             incarnations.mergeEntries(Incarnations.newBuilder().setEpoch(epoch).build());
-            incarnations.raiseEpoch();
             writeVote(directory);
         }
         Files.move(marker, appliedMarker, StandardCopyOption.ATOMIC_MOVE);
         Utils.fsync(directory.toFile());
+    }
+
+    /** Returns whether {@code directory} was restored, and its state still ends at the restored snapshot. */
+    static boolean isUnchanged(Path directory, LogPosition position) {
+        return position.equals(POSITION) && Files.exists(directory.resolve(APPLIED_MARKER_FILE));
     }
 
     private static void writeVote(Path directory) throws IOException {

@@ -67,6 +67,10 @@ public final class RaftLogFactory {
             logEnd.close();
             throw new IOException(options.directory() + " is empty: " + RoundCollector.MISSING_STATE_MESSAGE);
         }
+        // A sole voter elects itself before the RoundCollector runs.
+        if (recovery.hasStartedFromRestore() && cluster.members().size() == 1) {
+            incarnations.raiseEpoch();
+        }
         SnapshotScrubber scrubber = new SnapshotScrubber(
                 Path.of(nodeOptions.getSnapshotUri()), stateMachine::verifySnapshot, adapter::reportFatalError);
 
@@ -80,7 +84,8 @@ public final class RaftLogFactory {
         LeadershipTransfer transfer = new LeadershipTransfer(node, poller, peers, electionTimeout);
         MembershipManager members = new MembershipManager(
                 node, incarnations, transfer, stateMachine::allowsMembershipChanges, options.demotionTimeout());
-        ClusterRecovery clusterRecovery = new ClusterRecovery(node, poller, incarnations, copier, reader, stateMachine);
+        ClusterRecovery clusterRecovery =
+                new ClusterRecovery(node, poller, incarnations, copier, reader, recovery, stateMachine);
         PeriodicTasks tasks = new PeriodicTasks();
         RaftLog<C> log = new RaftLog<>(
                 node,

@@ -65,7 +65,7 @@ final class RoundCollector {
             return Optional.of(round);
         }
         if (!incarnations.isOwnIncarnationLatest() || isProcessFenced()) {
-            claimNodeId(responses);
+            claimNodeId(round, responses);
             return Optional.empty();
         }
         if (!fenceableIds.stream().allMatch(incarnations::isLatestProcessFenced)) {
@@ -128,14 +128,21 @@ final class RoundCollector {
     }
 
     /** Waits while the id is in use, so that a replaced machine that starts again does not displace its replacement. */
-    private void claimNodeId(Map<String, PeerStateResponse> responses) throws IOException {
+    private void claimNodeId(PollingRound round, Map<String, PeerStateResponse> responses) throws IOException {
         Set<String> witnessIds = Maps.filterValues(responses, PeerStateResponse::getSenderIdInUse)
                 .keySet();
         if (!witnessIds.isEmpty()) {
             logReason("peers " + witnessIds + " are in contact with another process that has the id "
                     + incarnations.getNodeId());
         } else if (!gate.hasBound() && !incarnations.getRemovedIds().contains(incarnations.getNodeId())) {
-            recovery.recordClaim(incarnations.getEntries().containsEntries(incarnations.getNodeId()));
+            boolean isRestoreOutdated = round.getMaxPeerPosition().index() > InitialSnapshot.POSITION.index();
+            recovery.recordClaim(
+                    incarnations.getEntries().containsEntries(incarnations.getNodeId()),
+                    recovery.hasStartedFromRestore() && isRestoreOutdated);
+            if (recovery.hasStartedFromRestore() && !isRestoreOutdated && !responses.isEmpty()) {
+                // No peer votes before this claim, so the first leader knows the epoch.
+                incarnations.raiseEpoch();
+            }
             incarnations.claimIncarnation();
         }
     }

@@ -42,6 +42,7 @@ final class StorageRecovery {
     private volatile @Nullable LogPosition lostPosition;
 
     private volatile boolean startedEmpty;
+    private volatile boolean startedFromRestore;
 
     StorageRecovery(Path directory, LogEndFile logEnd, SnapshotDirectory.ContentVerifier verifier) {
         this.directory = directory;
@@ -68,6 +69,8 @@ final class StorageRecovery {
             }
             intactPosition = log.lastPosition();
             startedEmpty = intactPosition.equals(LogPosition.EMPTY) && snapshotPosition.equals(LogPosition.EMPTY);
+            startedFromRestore =
+                    InitialSnapshot.isUnchanged(directory, Comparators.max(intactPosition, snapshotPosition));
         } catch (IOException damage) {
             if (options.getInitialConf().size() == 1) {
                 throw new IOException(
@@ -95,11 +98,19 @@ final class StorageRecovery {
         return startedEmpty;
     }
 
-    /** Must precede the claim of an incarnation. An empty disk that has made none, for an id that {@code hasRun}, replaces a lost one. */
-    void recordClaim(boolean hasRun) throws IOException {
+    /** Returns whether the node had only an {@link InitialSnapshot} when it started. */
+    boolean hasStartedFromRestore() {
+        return startedFromRestore;
+    }
+
+    /**
+     * Must precede the claim of an incarnation. A disk that has made none, for an id that {@code hasRun}, replaces a lost one if it
+     * is empty, or if it {@code hasOutdatedRestore}.
+     */
+    void recordClaim(boolean hasRun, boolean hasOutdatedRestore) throws IOException {
         Path claimFile = directory.resolve("claimed");
         if (Files.notExists(claimFile)) {
-            if (hasRun && startedEmpty && !isRecovering()) {
+            if (hasRun && (startedEmpty || hasOutdatedRestore) && !isRecovering()) {
                 writeMarker(UNKNOWN_POSITION);
                 RaftFiles.replaceFile(getIncompleteFile(), new byte[0]);
                 lostPosition = UNKNOWN_POSITION;

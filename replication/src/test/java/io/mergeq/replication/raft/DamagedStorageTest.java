@@ -203,6 +203,31 @@ class DamagedStorageTest extends ClusterFixture {
     }
 
     @Test
+    void initialDirectoryOnAReplacedDiskStartsNoEpoch() throws IOException {
+        TestNode node = startCluster(3);
+        cluster.stopAllNodes();
+        for (String nodeId : cluster.nodeIds) {
+            cluster.eraseDisk(nodeId);
+        }
+        File initial = directory.resolve("initial").toFile();
+        File live = cluster.getDirectory(node.id()).toFile();
+        InitialSnapshot.createStorage(
+                initial.toPath(), node.transport().getOptions(), node.state().captureSnapshot(), 1);
+        FileUtils.copyDirectory(initial, live);
+        cluster.startAllNodes();
+        cluster.commitValues(10);
+        long epoch = cluster.waitForLeader().log().getEpoch();
+        cluster.stopNode(node.id());
+        cluster.eraseDisk(node.id());
+
+        FileUtils.copyDirectory(initial, live);
+
+        cluster.startAllNodes();
+        cluster.assertConsistent();
+        assertThat(cluster.getNode(node.id()).log().getEpoch()).isEqualTo(epoch);
+    }
+
+    @Test
     void initialDirectoryCanBeCopiedAgainButNotOverAnotherState() throws IOException {
         TestNode node = startCluster(1, 10);
         cluster.commitValues(10);

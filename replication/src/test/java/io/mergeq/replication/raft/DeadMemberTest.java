@@ -200,6 +200,32 @@ class DeadMemberTest extends ClusterFixture {
                 .isEqualTo(plan);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoveryCountsASurvivorThatHasLostItsDisk(boolean isErased) throws IOException {
+        startCluster(3, TestCluster.NO_SNAPSHOTS, Duration.ofHours(1));
+        cluster.commitValues(10);
+        cluster.assertConsistent();
+        cluster.stopAllNodes();
+        if (isErased) {
+            cluster.eraseDisk("node-1");
+        } else {
+            Files.writeString(cluster.getDirectory("node-1").resolve(RaftFiles.VOTE_FILE), "damaged");
+        }
+        MembershipService empty = cluster.startNode("node-1").members();
+        MembershipService intact = cluster.startNode("node-2").members();
+
+        await().atMost(Duration.ofSeconds(60))
+                .untilAsserted(() -> assertThatThrownBy(() -> empty.recoverCluster(Set.of("node-0"), true))
+                        .hasMessageContaining("send the request to node-2"));
+        assertThat(recoverCluster(intact, Set.of("node-0"), true).majorityLost())
+                .isTrue();
+
+        cluster.waitUntilReady();
+        cluster.assertConsistent();
+        assertThat(cluster.waitForLeader().log().findLossTimeMs(0)).isPresent();
+    }
+
     @Test
     void recoveryWithoutAnyLogReportsTheLoss() throws IOException {
         startCluster(1);
