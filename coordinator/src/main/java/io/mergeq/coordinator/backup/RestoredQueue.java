@@ -19,6 +19,9 @@ import java.util.List;
  * It does not know later cancellations either, so landing is paused.
  */
 public final class RestoredQueue implements Closeable {
+    /** The actor of the pause with which a restored queue starts. */
+    public static final String ACTOR = "restore";
+
     private final ScratchDirectory directory;
     private final QueueStore store;
     private final BackupMetadata metadata;
@@ -41,7 +44,7 @@ public final class RestoredQueue implements Closeable {
             queueTimeMs = store.getView().getTimeMs();
             long epoch = Math.max(store.getView().getControls().epoch(), queueTimeMs) + 1;
             Control.PauseLanding pause = new Control.PauseLanding(
-                    "restored from a backup; cancel again what was cancelled after the backup, then resume", "restore");
+                    "restored from a backup; cancel again what was cancelled after the backup, then resume", ACTOR);
             List<Command> commands = EpochCommands.createCommands(epoch, null, pause, ledger, leaseMs);
             store.applyEntry(new CommandBatch(queueTimeMs, commands), transition -> {});
 

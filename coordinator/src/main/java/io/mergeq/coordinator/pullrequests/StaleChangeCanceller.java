@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.mergeq.codehost.reconciler.PreLandingReview;
 import io.mergeq.codehost.reconciler.PullRequestRepository;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.backup.RestoredQueue;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.submission.AcceptedBranch;
@@ -32,7 +33,7 @@ public final class StaleChangeCanceller implements AutoCloseable {
     private final PullRequestRepository repository;
     private final boolean connected;
 
-    private StaleChangeCanceller(QueueService service, PullRequestRepository repository, boolean connected) {
+    StaleChangeCanceller(QueueService service, PullRequestRepository repository, boolean connected) {
         this.service = service;
         this.repository = repository;
         this.connected = connected;
@@ -66,7 +67,13 @@ public final class StaleChangeCanceller implements AutoCloseable {
         }
     }
 
-    private boolean tryCancelChanges() {
+    boolean tryCancelChanges() {
+        // Until an operator resumes a restored queue, its new directory may still lack the connection.
+        if (service.readState(queue -> queue.getLandingPause() != null
+                        && queue.getLandingPause().actor().equals(RestoredQueue.ACTOR))
+                .join()) {
+            return false;
+        }
         List<Submission> changes =
                 service.readSubmissions(view -> view.readSubmissionLog(null)).join().requireSubmissions().stream()
                         .filter(change -> connected
