@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 
 /**
  * Gives a new cluster its first state. Exactly one member gets the snapshot. The restart gate then lets only that member
@@ -30,6 +31,7 @@ public final class InitialSnapshot {
 
     private static final String MARKER_FILE = "restored";
     private static final String APPLIED_MARKER_FILE = MARKER_FILE + ".applied";
+    private static final String JOINED_FILE = "joined";
 
     private InitialSnapshot() {}
 
@@ -62,14 +64,15 @@ public final class InitialSnapshot {
         RaftFiles.replaceFile(directory.resolve(MARKER_FILE), (epoch + " " + cluster.clusterId()).getBytes(UTF_8));
     }
 
-    /** Writes the epoch and the vote of a directory from {@link #createStorage}, unless an earlier start has done so. */
-    static void completeStorage(Path directory, IncarnationTable incarnations) throws IOException {
+    /** Writes the epoch and the vote of a directory from {@link #createStorage}, unless it already has the state of {@code clusterId}. */
+    static void completeStorage(Path directory, String clusterId, IncarnationTable incarnations) throws IOException {
         Path marker = directory.resolve(MARKER_FILE);
         Path appliedMarker = directory.resolve(APPLIED_MARKER_FILE);
         if (Files.notExists(marker)) {
             return;
         }
-        if (Files.notExists(appliedMarker) || Files.mismatch(marker, appliedMarker) >= 0) {
+        boolean isApplied = Files.exists(appliedMarker) && Files.mismatch(marker, appliedMarker) < 0;
+        if (!isApplied && !hasJoined(directory, clusterId)) {
             if (Files.exists(directory.resolve(RaftFiles.LOG_DIRECTORY))) {
                 throw new IOException("a restored state was copied over the earlier state in " + directory
                         + "; move the data directory aside, and copy the restored one again");
@@ -83,6 +86,18 @@ public final class InitialSnapshot {
         }
         Files.move(marker, appliedMarker, StandardCopyOption.ATOMIC_MOVE);
         Utils.fsync(directory.toFile());
+    }
+
+    /** Records that {@code directory} has the state of {@code clusterId}, which may have come from a peer. */
+    static void recordJoining(Path directory, String clusterId) throws IOException {
+        if (!hasJoined(directory, clusterId)) {
+            RaftFiles.replaceFile(directory.resolve(JOINED_FILE), clusterId.getBytes(UTF_8));
+        }
+    }
+
+    private static boolean hasJoined(Path directory, String clusterId) throws IOException {
+        Path file = directory.resolve(JOINED_FILE);
+        return Files.exists(file) && Arrays.equals(Files.readAllBytes(file), clusterId.getBytes(UTF_8));
     }
 
     /** Returns whether {@code directory} was restored, and its state still ends at the restored snapshot. */

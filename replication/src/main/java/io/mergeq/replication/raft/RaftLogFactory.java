@@ -42,7 +42,8 @@ public final class RaftLogFactory {
         GateFilter gateFilter = new GateFilter(gate, node);
         IncarnationTable incarnations =
                 new IncarnationTable(cluster.nodeId(), options.directory(), options.electionTimeout());
-        StorageRecovery recovery = new StorageRecovery(options.directory(), logEnd, stateMachine::verifySnapshot);
+        StorageRecovery recovery =
+                new StorageRecovery(options.directory(), cluster.clusterId(), logEnd, stateMachine::verifySnapshot);
         AddressTable addresses = new AddressTable(transport, incarnations, options.directory());
         RaftPeers peers = new RaftPeers(transport, incarnations, disk);
         CommitNotifier notifier = new CommitNotifier(groupId, cluster.nodeId(), peers);
@@ -59,7 +60,7 @@ public final class RaftLogFactory {
                 logEnd,
                 stateMachine::verifySnapshot,
                 term -> transport.getPeerIds().isEmpty() || gateFilter.allowsCandidacy(term));
-        InitialSnapshot.completeStorage(options.directory(), incarnations);
+        InitialSnapshot.completeStorage(options.directory(), cluster.clusterId(), incarnations);
         recovery.prepareStorage(groupId, nodeOptions, incarnations::recordAcceptedLoss);
         if (options.requiresState()
                 && recovery.hasStartedEmpty()

@@ -35,6 +35,7 @@ final class StorageRecovery {
     private static final int MARKER_BYTES = 2 * Long.BYTES;
 
     private final Path directory;
+    private final String clusterId;
     private final LogEndFile logEnd;
     private final SnapshotDirectory.ContentVerifier verifier;
 
@@ -44,8 +45,9 @@ final class StorageRecovery {
     private volatile boolean startedEmpty;
     private volatile boolean startedFromRestore;
 
-    StorageRecovery(Path directory, LogEndFile logEnd, SnapshotDirectory.ContentVerifier verifier) {
+    StorageRecovery(Path directory, String clusterId, LogEndFile logEnd, SnapshotDirectory.ContentVerifier verifier) {
         this.directory = directory;
+        this.clusterId = clusterId;
         this.logEnd = logEnd;
         this.verifier = verifier;
     }
@@ -142,6 +144,7 @@ final class StorageRecovery {
     }
 
     void completeRecovery() throws IOException {
+        InitialSnapshot.recordJoining(directory, clusterId);
         if (isRecovering()) {
             Files.deleteIfExists(getIncompleteFile());
             Files.deleteIfExists(getMarkerFile());

@@ -202,8 +202,9 @@ class DamagedStorageTest extends ClusterFixture {
                 .isGreaterThanOrEqualTo(startMs);
     }
 
-    @Test
-    void initialDirectoryOnAReplacedDiskStartsNoEpoch() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void initialDirectoryOnAReplacedDiskStartsNoEpoch(boolean recoversFirst) throws IOException {
         TestNode node = startCluster(3);
         cluster.stopAllNodes();
         for (String nodeId : cluster.nodeIds) {
@@ -219,6 +220,10 @@ class DamagedStorageTest extends ClusterFixture {
         long epoch = cluster.waitForLeader().log().getEpoch();
         cluster.stopNode(node.id());
         cluster.eraseDisk(node.id());
+        if (recoversFirst) {
+            cluster.startAllNodes();
+            cluster.stopNode(node.id());
+        }
 
         FileUtils.copyDirectory(initial, live);
 
@@ -235,8 +240,13 @@ class DamagedStorageTest extends ClusterFixture {
         cluster.stopAllNodes();
         File initial = directory.resolve("initial").toFile();
         File live = cluster.getDirectory(node.id()).toFile();
+        // Each restore chooses a new id.
+        cluster.clusterId += "-restored";
         InitialSnapshot.createStorage(
-                initial.toPath(), node.transport().getOptions(), node.state().captureSnapshot(), 1);
+                initial.toPath(),
+                cluster.createTransportOptions(node.id()),
+                node.state().captureSnapshot(),
+                1);
         FileUtils.copyDirectory(initial, live);
         assertThatThrownBy(() -> cluster.startNode(node.id())).hasMessageContaining("copied over the earlier state");
         cluster.eraseDisk(node.id());

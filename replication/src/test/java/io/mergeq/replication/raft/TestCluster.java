@@ -33,7 +33,7 @@ final class TestCluster implements AutoCloseable {
     static final String WORKER_TOKEN = "worker-token";
     static final int NO_SNAPSHOTS = Integer.MAX_VALUE;
 
-    final String clusterId = UUID.randomUUID().toString();
+    String clusterId = UUID.randomUUID().toString();
     final List<String> nodeIds = new ArrayList<>();
     boolean requiresState;
 
@@ -103,22 +103,26 @@ final class TestCluster implements AutoCloseable {
                 nodes.values().stream().allMatch(node -> node.log().getStatus().ready()));
     }
 
-    TestNode startNode(String nodeId) throws IOException {
+    TransportOptions createTransportOptions(String nodeId) {
         Map<String, RpcAddress> members = new HashMap<>();
         nodeIds.forEach(targetId -> members.put(
                 targetId, createAddress(proxies.get(List.of(nodeId, targetId)).getPort())));
+        return new TransportOptions(
+                clusterId,
+                nodeId,
+                createAddress(0),
+                members,
+                null,
+                PEER_TOKEN,
+                PEER_TOKEN::equals,
+                WORKER_TOKEN::equals,
+                null);
+    }
+
+    TestNode startNode(String nodeId) throws IOException {
         RaftLogOptions defaults = RaftLogOptions.createDefault(getDirectory(nodeId));
         TestNode node = TestNode.start(
-                new TransportOptions(
-                        clusterId,
-                        nodeId,
-                        createAddress(0),
-                        members,
-                        null,
-                        PEER_TOKEN,
-                        PEER_TOKEN::equals,
-                        WORKER_TOKEN::equals,
-                        null),
+                createTransportOptions(nodeId),
                 new RaftLogOptions(
                         defaults.directory(),
                         defaults.electionTimeout(),
