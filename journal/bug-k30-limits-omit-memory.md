@@ -12,6 +12,8 @@ Found by a model. See [code-audit.md](code-audit.md) and [overload.md](overload.
 
 ## A build with over 8 MiB of payloads
 
+No fix can remove this limit, only move it: a worker needs every dependency's payload to build the tree, its memory is finite, and the number of dependencies is not bounded by the size of one change.
+
 Such a build is not sent, holds its slot for 30 s, and `explain` names the limit. That is a limit on speculation, which the manual now states, and it gives no wrong or missing verdict:
 
 - Only the payloads of dependencies count, so a change without dependencies is always sent. The first change always has none, so each change is built in turn.
