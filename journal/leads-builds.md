@@ -19,3 +19,12 @@ Models, as testers of release 0.4, left these suspicions untried.
 | Bazel: packages in submodules are hidden | Every build includes their rules, and a rule that needs one depends on `unknown-input`. Read, not run |
 
 A file with `*` in its name beside a nested module made the graph of the Maven and npm recipes invalid. It now has no owner, and so affects all targets (`RecipesIT.mavenModulesAreTargets`).
+
+## Runs of the manual
+
+| Run | Result |
+| --- | --- |
+| `maven.py targets` with a cold `$HOME`, the default sandbox and the default timeout of 1 minute | The right targets, in 24 s for the first submission and 11 s for the second. It depends on the speed of the Maven repository, so the manual keeps `5m` |
+| Upgrade of a paused local cluster from 0.4 with the npm recipe | A pending change that broke only the root's test was widened to `*` and failed. Later changes got the target `.` |
+| The same with the Bazel recipe | A pending change that broke a rule through another repository was widened to `*` and failed. Later changes got that edge |
+| As an ordinary user, in a new clone of 19b9ccbc | The README's demo and simulated cluster work. Without access to `/dev/net/tun`, the first command of [git.md](../docs/operators/git.md) exits with status 2 and the remedy. With `--sandbox-network none`, which that page now names, a C change landed and a defect failed |

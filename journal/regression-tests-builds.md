@@ -37,3 +37,9 @@ Tests of unrelated behavior in the same classes still passed. A test that covers
 | `clients-goflags-breaks-mainline-check` | `CheckoutContentTest.checkLeavesTheOptionVariablesOfAProjectUnset` | The checkout is not searched | Fails |
 | `clients-submodule-repair-refused` | `CheckoutContentTest.replacesAPrunedCommitOfASubmoduleThatHasANestedOne` | No default branch for a pruned commit | Fails |
 | `clients-submodule-lfsconfig-not-landed` | `CheckoutContentTest.unlandedCommitOfASubmoduleDoesNotChooseItsLfsServer` | The commit's own settings apply | Fails |
+
+## Later fixes
+
+The tests that these accounts name were run with the changed files of abbdee61, and each account's test failed: `builds-known-k15-hidden-failure`, `builds-exit-with-two-words-passes`, `clients-shell-pipeline-hides-failure`,
+`builds-check-replaces-godebug`, `builds-failed-target-is-masked`, `builds-sigquit-is-blocked`, `builds-bazel-loaded-file-missed`, `builds-maven-coordinates-in-property-missed`,
+`builds-wide-change-exhausts-worker-heap` and `clients-broken-ci-job-holds-queue`. `WatchdogClientTest` failed once the whole poll counted against the watchdog.
