@@ -22,4 +22,6 @@ and undo a cancellation.
 **Cost.** A new hold reason, and two fields of `SubmitBranch`, under rules version 4. Before that version the branch fails as it did.
 The API reports no `hold_reason` for it, because clients of release 0.4 refuse unknown values. `mergeq submit` now succeeds for such a branch, which may land after its container is cancelled.
 
+A contained change can be [retried while its containers are held](bug-verdict-contained-fix-never-lands.md).
+
 **Test.** `ContainedBranchTest`.

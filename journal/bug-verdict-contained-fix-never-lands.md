@@ -9,6 +9,12 @@ Any hold during the retry returns it to `contained`, and so does a replacement o
 
 **Options that failed.** A release without a way back would land it behind its container after the repair, which applies its commits twice. Failing it as `empty_diff` leaves the mainline broken.
 
-**Cost.** If it lands, the container is merged onto it like onto a cherry-pick, and fails as `merge_conflict` if it edits the same lines again. Rules version 4 stores `HoldHistory.containers`.
+**Two regressions of the first fix,** which a second reader found on real processes:
 
-**Tests.** `HeldChangeTest.fixLandsAlthoughAHeldChangeContainsIt` and `containedChangeThatIsNoFixStaysBehindItsContainer`.
+- The container's diff still starts before the landed change, so a valid container failed as `merge_conflict` if a later commit edited the same lines. The analysis now records whether the later commits leave the contained change's files alone.
+  Otherwise the retry fails that change as `empty_diff` and names the remedy, as release 0.4 did at the submission. Giving the container a new base would need a new analysis of an accepted change.
+- A contained child was awaited, and its contained parent was never retried. The held stack descendants now count too.
+
+**Cost.** Rules version 4 stores `BranchSubmission.separableChanges` and `HoldHistory.separableContainers`. The analysis reads two more diffs for each container.
+
+**Tests.** `HeldChangeTest.fixLandsAlthoughAHeldChangeContainsIt` and the other `contained*` tests there, and `ContainedBranchTest.isSeparableOnlyFromAContainerThatLeavesItsFiles`.

@@ -56,7 +56,17 @@ class BranchSubmissionManagerTest {
         var spec = new ChangeSpec(new ChangeId(id), "ada", "", List.of("x"), 1, null);
         var submission = new Submission(spec, new Payload("test", "", List.of()), "ada", id);
         var branch = new BranchSubmission(
-                submission, expectedSequence, "first", 1, null, false, null, List.of(keys), List.of(), List.of());
+                submission,
+                expectedSequence,
+                "first",
+                1,
+                null,
+                false,
+                null,
+                List.of(keys),
+                List.of(),
+                List.of(),
+                List.of());
         return machine.applyCommand(0, new Command.SubmitBranch(branch)).rejection() == null;
     }
 }

@@ -181,6 +181,7 @@ class PrerequisiteTest {
                 null,
                 List.of(),
                 List.of(),
+                List.of(),
                 List.of())));
 
         queue.runFailingBuilds("last", 2, "v");

@@ -77,7 +77,8 @@ record ShadowQueue(QueueService service, TargetAnalyzer analyzer, int maxTargetC
                         /* failure= */ null,
                         /* conflictKeys= */ List.of(),
                         /* containers= */ List.of(),
-                        /* containedChanges= */ List.of()))
+                        /* containedChanges= */ List.of(),
+                        List.of()))
                 .join();
         Optional<Rejection> rejection =
                 service.executeCommand(new Command.SubmitBranch(branch)).join();

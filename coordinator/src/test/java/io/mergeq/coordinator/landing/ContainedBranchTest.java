@@ -133,6 +133,24 @@ class ContainedBranchTest {
     }
 
     @Test
+    void isSeparableOnlyFromAContainerThatLeavesItsFiles() throws IOException {
+        history.pushCommit("whole", "whole", Map.of("x/first", "edited"));
+        submitBranches("whole", "first", "second");
+        assertThat(queue.getChange("first").getHoldHistory().separableContainers())
+                .isEmpty();
+        assertThat(queue.getChange("second").getHoldHistory().separableContainers())
+                .containsExactly(new ChangeId("whole"));
+
+        history.pushCommit("whole", "second", Map.of("x/second", "edited"));
+        history.branches.submitBranch("whole", new ChangeId("rewritten"));
+
+        assertThat(queue.getChange("first").getHoldHistory().separableContainers())
+                .containsExactly(new ChangeId("rewritten"));
+        assertThat(queue.getChange("second").getHoldHistory().separableContainers())
+                .isEmpty();
+    }
+
+    @Test
     void failsWithItsOwnParent() throws IOException {
         submitBranches("first", "whole", "second");
 

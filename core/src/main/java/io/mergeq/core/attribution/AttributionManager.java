@@ -177,6 +177,10 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
     @Override
     public void visit(AttributionCommand.RetryHeldChange command) throws CommandRejectedException {
         PendingChange change = state.requirePendingOrHeldChange(command.change());
+        if (change.getHoldReason() == HoldReason.CONTAINED) {
+            verdicts.getContainedChanges().retryChange(change);
+            return;
+        }
         if (change.getHoldReason() != HoldReason.REWRITE_CONFLICT
                 || verdicts.getHolds().hasHeldParent(change)) {
             verdicts.getHolds().retryChange(change);

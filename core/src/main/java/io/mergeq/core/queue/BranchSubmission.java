@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param conflictKeys if not empty, the analysis survives landings, and later submissions that have only other keys
  * @param containers the undecided changes that have all its commits, for whose verdicts it is held
  * @param containedChanges the changes of which it becomes a container instead of {@code supersedes}
+ * @param separableChanges those of both lists for which the container's later commits modify no path of the contained change
  */
 public record BranchSubmission(
         Submission submission,
@@ -27,6 +28,7 @@ public record BranchSubmission(
         Verdict.@Nullable Failed failure,
         List<Integer> conflictKeys,
         List<ChangeId> containers,
-        List<ChangeId> containedChanges) {
+        List<ChangeId> containedChanges,
+        List<ChangeId> separableChanges) {
     public static final int MAX_CONTAINER_COUNT = HoldHistory.MAX_AWAITED_CHANGES;
 }

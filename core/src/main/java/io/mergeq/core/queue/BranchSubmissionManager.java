@@ -57,12 +57,17 @@ public final class BranchSubmissionManager {
             state.mainline.analysisConflicts.invalidateAnalyses(branch.conflictKeys(), state.nextSequence);
         }
         if (!branch.containers().isEmpty() && branch.failure() == null) {
-            verdicts.getContainedChanges().holdChange(state.requireUndecidedChange(id), branch.containers());
+            verdicts.getContainedChanges()
+                    .holdChange(state.requireUndecidedChange(id), branch.containers(), branch.separableChanges());
         }
         if (superseded != null) {
             branch.containedChanges()
-                    .forEach(contained ->
-                            verdicts.getContainedChanges().replaceContainer(contained, superseded.getId(), id));
+                    .forEach(contained -> verdicts.getContainedChanges()
+                            .replaceContainer(
+                                    contained,
+                                    superseded.getId(),
+                                    id,
+                                    branch.separableChanges().contains(contained)));
             verdicts.resolveChange(superseded, new Verdict.Cancelled(submission.submitter(), id));
         }
         if (branch.failure() != null) {
@@ -100,6 +105,7 @@ public final class BranchSubmissionManager {
                 && (branch.supersedes() == null || state.findUndecidedChange(branch.supersedes()) != null);
         if (!(unchanged || unaffected)
                 || state.timeMs >= branch.expiresAtMs()
+                || branch.containedChanges().stream().anyMatch(state.mainline::isLanding)
                 || branch.containers().stream().anyMatch(id -> state.findUndecidedChange(id) == null)) {
             throw new CommandRejectedException(
                     Rejection.Reason.STALE_ANALYSIS, "the queue changed during the analysis of the branch");

@@ -2,8 +2,12 @@ package io.mergeq.core.queue;
 
 import io.mergeq.core.QueueState;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.command.CommandRejectedException;
+import io.mergeq.core.command.Rejection;
 import io.mergeq.core.mainline.HoldReason;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -34,23 +38,55 @@ public final class ContainedChanges {
                 .flatMap(id -> Stream.ofNullable(queue.findUndecidedChange(id)));
     }
 
-    void holdChange(PendingChange change, List<ChangeId> containers) {
-        verdicts.getHolds().holdChange(change, HoldReason.CONTAINED);
-        change.holdHistory = change.getHoldHistory().withAwaitedChanges(containers);
+    /** Releases {@code change} if it can land apart from its containers. Otherwise it fails, with the remedy. */
+    public void retryChange(PendingChange change) throws CommandRejectedException {
+        if (!areContainersHeld(state, change) || verdicts.getHolds().hasHeldParent(change)) {
+            throw new CommandRejectedException(
+                    Rejection.Reason.INVALID_ARGUMENT,
+                    "a container of change " + change + " is not held, or its stack parent is");
+        }
+        Optional<ChangeId> inseparable = streamContainers(state, change)
+                .map(PendingChange::getId)
+                .filter(id -> !change.getHoldHistory().separableContainers().contains(id))
+                .findFirst();
+        if (inseparable.isEmpty()) {
+            verdicts.getHolds().retryChange(change);
+            return;
+        }
+        String message = "empty diff: the branch is part of held change " + inseparable.get()
+                + ", which edits the same files again, and lands if that change lands; to land it separately, cancel "
+                + inseparable.get() + ", then submit this branch before that one, both with new ids";
+        verdicts.resolveChange(change, new Verdict.Failed(FailureReason.EMPTY_DIFF, message, null, null, null));
     }
 
-    void replaceContainer(ChangeId id, ChangeId oldContainer, ChangeId newContainer) {
+    void holdChange(PendingChange change, List<ChangeId> containers, List<ChangeId> separableChanges) {
+        verdicts.getHolds().holdChange(change, HoldReason.CONTAINED);
+        change.holdHistory = change.getHoldHistory()
+                .withAwaitedChanges(containers)
+                .withSeparableContainers(
+                        containers.stream().filter(separableChanges::contains).toList());
+    }
+
+    void replaceContainer(ChangeId id, ChangeId oldContainer, ChangeId newContainer, boolean isSeparable) {
         PendingChange change = state.findUndecidedChange(id);
-        if (change != null
-                && change.getHoldHistory().containers().contains(oldContainer)
-                && !state.mainline.isLanding(id)) {
+        if (change == null) {
+            return;
+        }
+        if (change.holdReason == null
+                && change.getHoldHistory().separableContainers().contains(oldContainer)) {
             verdicts.getHolds().holdChange(change, HoldReason.CONTAINED);
         }
-        if (change != null && change.holdReason == HoldReason.CONTAINED) {
+        if (change.holdReason == HoldReason.CONTAINED) {
             HoldHistory history = change.getHoldHistory();
-            change.holdHistory = history.withAwaitedChanges(history.awaitedChanges().stream()
-                    .map(container -> container.equals(oldContainer) ? newContainer : container)
-                    .toList());
+            UnaryOperator<ChangeId> replacement =
+                    container -> container.equals(oldContainer) ? newContainer : container;
+            change.holdHistory = history.withAwaitedChanges(
+                            history.awaitedChanges().stream().map(replacement).toList())
+                    .withSeparableContainers(Stream.concat(
+                                    history.separableContainers().stream()
+                                            .filter(container -> !container.equals(oldContainer)),
+                                    isSeparable ? Stream.of(newContainer) : Stream.empty())
+                            .toList());
         }
     }
 

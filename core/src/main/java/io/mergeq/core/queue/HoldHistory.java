@@ -16,7 +16,7 @@ import java.util.List;
  * @param awaitsCheck whether the change may not land until a check of the mainline has ended: see {@link RetryOrder}
  * @param slowdownStartMs when the change was first held because its targets time out on the mainline alone, or 0
  * @param isSlowdown whether that is the reason of the latest hold, which only a retry ends
- * @param containers the changes that have its commits, while it is retried from a hold with {@link HoldReason#CONTAINED}
+ * @param separableContainers the changes that have its commits, and that merge to the same tree if it lands first
  */
 public record HoldHistory(
         long firstSequence,
@@ -27,13 +27,13 @@ public record HoldHistory(
         boolean awaitsCheck,
         long slowdownStartMs,
         boolean isSlowdown,
-        List<ChangeId> containers) {
+        List<ChangeId> separableContainers) {
     static final int MAX_AWAITED_CHANGES = 32;
 
     public HoldHistory {
         awaitedChanges =
                 List.copyOf(awaitedChanges.subList(0, Math.min(awaitedChanges.size(), MAX_AWAITED_CHANGES + 1)));
-        containers = List.copyOf(containers);
+        separableContainers = List.copyOf(separableContainers);
     }
 
     /** Returns {@code awaitedChanges}, or an empty list if it is truncated. */
@@ -41,7 +41,7 @@ public record HoldHistory(
         return isTruncated() ? List.of() : awaitedChanges;
     }
 
-    boolean mayAwaitChange(ChangeId id) {
+    public boolean mayAwaitChange(ChangeId id) {
         return isTruncated() || awaitedChanges.contains(id);
     }
 
@@ -64,7 +64,7 @@ public record HoldHistory(
                 false,
                 slowdownStartMs,
                 false,
-                List.of());
+                separableContainers);
     }
 
     HoldHistory withRetry() {
@@ -77,7 +77,7 @@ public record HoldHistory(
                 awaitsCheck,
                 slowdownStartMs,
                 isSlowdown,
-                containers);
+                separableContainers);
     }
 
     HoldHistory withAwaitedChanges(List<ChangeId> changes) {
@@ -90,21 +90,20 @@ public record HoldHistory(
                 awaitsCheck,
                 slowdownStartMs,
                 isSlowdown,
-                containers);
+                separableContainers);
     }
 
-    /** Turns the awaited changes into {@code containers}, so that no rule takes them for prerequisites. */
-    HoldHistory withAwaitedChangesAsContainers() {
+    HoldHistory withSeparableContainers(List<ChangeId> changes) {
         return new HoldHistory(
                 firstSequence,
                 heldAtMs,
                 retryCount,
                 suspectCount,
-                List.of(),
+                awaitedChanges,
                 awaitsCheck,
                 slowdownStartMs,
                 isSlowdown,
-                awaitedChanges);
+                changes);
     }
 
     HoldHistory withAwaitsCheck(boolean newAwaitsCheck) {
@@ -117,7 +116,7 @@ public record HoldHistory(
                 newAwaitsCheck,
                 slowdownStartMs,
                 isSlowdown,
-                containers);
+                separableContainers);
     }
 
     HoldHistory withSlowdown() {
@@ -131,6 +130,6 @@ public record HoldHistory(
                 awaitsCheck,
                 startMs,
                 true,
-                containers);
+                separableContainers);
     }
 }

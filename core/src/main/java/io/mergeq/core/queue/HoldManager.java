@@ -36,7 +36,7 @@ public final class HoldManager {
     public void holdChange(PendingChange root, HoldReason reason) {
         NavigableSet<PendingChange> worklist = new TreeSet<>(PendingChange.QUEUE_ORDER);
         for (PendingChange change = root; change != null; change = worklist.pollFirst()) {
-            List<ChangeId> containers = change.getHoldHistory().containers();
+            List<ChangeId> containers = change.getHoldHistory().separableContainers();
             boolean isContained = containers.stream().anyMatch(id -> state.findUndecidedChange(id) != null);
             HoldReason ownReason =
                     isContained ? HoldReason.CONTAINED : change == root ? reason : HoldReason.PARENT_HELD;
@@ -45,7 +45,7 @@ public final class HoldManager {
             if (state.rulesVersion >= RulesVersion.V4) {
                 change.holdHistory = change.getHoldHistory().withHold(state.timeMs, ownReason);
             }
-            if (isContained) {
+            if (isContained && inGraph) {
                 change.holdHistory = change.getHoldHistory().withAwaitedChanges(containers);
             }
             state.events.add(new MainlineEvent.ChangeHeld(change.getId(), ownReason));
@@ -97,11 +97,8 @@ public final class HoldManager {
                     Rejection.Reason.INVALID_ARGUMENT, "change " + root + " is not held, or its stack parent is");
         }
         if (root.holdReason == HoldReason.CONTAINED) {
-            if (!ContainedChanges.areContainersHeld(state, root)) {
-                throw new CommandRejectedException(
-                        Rejection.Reason.INVALID_ARGUMENT, "a change that contains " + root + " may still land first");
-            }
-            root.holdHistory = root.getHoldHistory().withAwaitedChangesAsContainers();
+            // No rule may take its containers for prerequisites.
+            root.holdHistory = root.getHoldHistory().withAwaitedChanges(List.of());
         }
         root.holdHistory = root.getHoldHistory().withRetry();
         releaseChanges(root::equals);

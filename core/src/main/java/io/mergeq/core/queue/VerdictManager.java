@@ -54,7 +54,7 @@ public final class VerdictManager {
         this.containedChanges = new ContainedChanges(state, this);
     }
 
-    ContainedChanges getContainedChanges() {
+    public ContainedChanges getContainedChanges() {
         return containedChanges;
     }
 

@@ -24,6 +24,7 @@ record AnalyzedBranch(
         @Nullable DiffAnalysis diff,
         @Nullable String pin,
         @Nullable TagVersion tagVersion,
+        List<ChangeId> separableChanges,
         Verdict.@Nullable Failed failure) {
     private static final int MAX_AUTHOR_CODE_POINTS = 160;
     private static final int MAX_TITLE_CODE_POINTS = 500;
@@ -43,6 +44,7 @@ record AnalyzedBranch(
                 null,
                 null,
                 null,
+                List.of(),
                 new Verdict.Failed(reason, message, null, null, null));
     }
 

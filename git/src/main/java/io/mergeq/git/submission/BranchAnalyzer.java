@@ -12,6 +12,7 @@ import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitTask;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.TagVersion;
 import io.mergeq.git.TreeMerger;
 import io.mergeq.git.targets.DiffAnalysis;
@@ -77,7 +78,26 @@ final class BranchAnalyzer {
                 diff,
                 pin == null ? null : pin.run(),
                 tagVersion.run().orElse(null),
+                listSeparableChanges(change, stack),
                 null);
+    }
+
+    /** A container's diff starts before the contained change. It is exact after that change has landed only if both end with the same files. */
+    private List<ChangeId> listSeparableChanges(GitChange change, BranchStack stack) throws GitException {
+        List<ChangeId> ids = new ArrayList<>();
+        for (AcceptedBranch other : stack.nestedChanges()) {
+            mirror.fetchCommits(List.of(other.change().commit()));
+            boolean isContainer = stack.containers().contains(other.getId());
+            GitChange inner = isContainer ? change : other.change();
+            GitChange outer = isContainer ? other.change() : change;
+            if (Collections.disjoint(
+                    Set.copyOf(ModifiedPaths.listPaths(
+                            mirror.getGit(), new TreeMerger(mirror).computeBaseTree(inner), inner.commit())),
+                    ModifiedPaths.listPaths(mirror.getGit(), inner.commit(), outer.commit()))) {
+                ids.add(other.getId());
+            }
+        }
+        return ids;
     }
 
     /** Returns whether {@link #analyzeBranch} would find no failure, without pinning the commit. */

@@ -110,6 +110,7 @@ final class BranchCommitter {
                         ? List.of()
                         : branch.listKeys().stream().map(String::hashCode).toList(),
                 analyzed.stack().containers(),
-                analyzed.stack().containedChanges()));
+                analyzed.stack().containedChanges(),
+                analyzed.separableChanges()));
     }
 }

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param containers the pending changes that have its last commit and later ones. The other components ignore them, because the
  *     branch is built only if none of them lands
  * @param containedChanges the changes that {@code previous} contains, if the branch has them too and replaces it as their container
+ * @param nestedChanges the changes of both lists
  */
 record BranchStack(
         @Nullable AcceptedBranch previous,
@@ -34,7 +36,8 @@ record BranchStack(
         List<FetchedBranch.Commit> ownCommits,
         @Nullable AcceptedBranch tipOwner,
         List<ChangeId> containers,
-        List<ChangeId> containedChanges) {
+        List<ChangeId> containedChanges,
+        List<AcceptedBranch> nestedChanges) {
     static BranchStack computeStack(
             FetchedBranch branch,
             @Nullable ChangeId baseId,
@@ -116,7 +119,9 @@ record BranchStack(
                         .or(() -> landed.findOwner(tip))
                         .orElse(null),
                 containers,
-                inherited.stream().map(AcceptedBranch::getId).toList());
+                inherited.stream().map(AcceptedBranch::getId).toList(),
+                Stream.concat(containers.stream().map(pendingById::get), inherited.stream())
+                        .toList());
     }
 
     /** Returns the {@code candidates} that {@code previous} contains, if all of them end in {@code innerCommits} of its successor. */

@@ -178,12 +178,24 @@ final class HoldRetries implements Monitor {
         };
     }
 
-    /** Returns whether {@code change} may be the fix of the mainline, or the prerequisite of a held change. */
-    private boolean mayEndOtherHolds(PendingChange change) {
-        return attribution.hasBreakageOn(change.getSpec().targets())
-                || queue.getMainline().getHeldChanges().stream()
-                        .anyMatch(other -> other.getHoldReason() == HoldReason.PREREQUISITE_HELD
-                                && other.getHoldHistory().awaitedChanges().contains(change.getId()));
+    /** Returns whether {@code root} or a held stack descendant may be the fix of the mainline, or the prerequisite of a held change. */
+    private boolean mayEndOtherHolds(PendingChange root) {
+        List<PendingChange> heldChanges = queue.getMainline().getHeldChanges();
+        return heldChanges.stream()
+                .filter(change -> isInStackOf(change, root))
+                .anyMatch(change -> attribution.hasBreakageOn(change.getSpec().targets())
+                        || heldChanges.stream()
+                                .anyMatch(other -> other.getHoldReason() == HoldReason.PREREQUISITE_HELD
+                                        && other.getHoldHistory().mayAwaitChange(change.getId())));
+    }
+
+    private boolean isInStackOf(PendingChange change, PendingChange root) {
+        PendingChange member = change;
+        while (member != null && member != root) {
+            ChangeId parentId = member.getSpec().parent();
+            member = parentId == null ? null : queue.findUndecidedChange(parentId);
+        }
+        return member != null;
     }
 
     /** Such a change may be the fix of the targets that are still broken. One that lost builds says nothing about them. */

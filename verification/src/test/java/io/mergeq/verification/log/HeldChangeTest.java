@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +44,7 @@ class HeldChangeTest {
 
     private VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 2, 4);
     private boolean isBroken = true;
+    private boolean isSeparable = true;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -406,8 +408,49 @@ class HeldChangeTest {
                 .contains("change");
     }
 
+    @Test
+    void containedFixLandsWithItsParentOnAHealthyTarget() {
+        farm.pushDirectly();
+        farm.setModel(run -> run.targets().contains("app")
+                        && (!run.tree().contains("fix") || run.tree().contains("whole"))
+                ? createFailure("app")
+                : PASS);
+        farm.submitChange("whole", "app", "lib");
+        ChangeId base = new ChangeId("base");
+        submitBranch(new ChangeSpec(base, "author", "", List.of("lib"), 1, null), null, List.of("whole"), List.of());
+        submitBranch(
+                new ChangeSpec(new ChangeId("fix"), "author", "", List.of("app"), 1, base),
+                null,
+                List.of("whole"),
+                List.of());
+        farm.runMinutes(5);
+
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("base", "fix");
+    }
+
+    @Test
+    void containedFixFailsIfItsHeldContainerEditsItsFilesAgain() {
+        isSeparable = false;
+        farm.pushDirectly();
+        farm.setModel(run -> run.tree().contains("fix") ? PASS : createFailure("app"));
+        farm.submitChange("whole", "app");
+        submitBranch("fix", null, List.of("whole"), List.of());
+        farm.runMinutes(5);
+
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("fix");
+    }
+
     private void submitBranch(String id, String supersededId, List<String> containers, List<String> containedChanges) {
-        ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", List.of("app"), 1, null);
+        submitBranch(
+                new ChangeSpec(new ChangeId(id), "author", "", List.of("app"), 1, null),
+                supersededId,
+                containers,
+                containedChanges);
+    }
+
+    private void submitBranch(
+            ChangeSpec spec, String supersededId, List<String> containers, List<String> containedChanges) {
+        String id = spec.id().value();
         farm.applyCommand(new Command.SubmitBranch(new BranchSubmission(
                 new Submission(spec, new Payload("test/1", "", List.of()), "author", id),
                 farm.queue.getNextSequence(),
@@ -418,7 +461,11 @@ class HeldChangeTest {
                 null,
                 List.of(),
                 containers.stream().map(ChangeId::new).toList(),
-                containedChanges.stream().map(ChangeId::new).toList())));
+                containedChanges.stream().map(ChangeId::new).toList(),
+                Stream.concat(containers.stream(), containedChanges.stream())
+                        .filter(other -> isSeparable)
+                        .map(ChangeId::new)
+                        .toList())));
     }
 
     /** Holds changes of {@code lib} and {@code app} for the broken {@code lib}, and then submits a change of {@code app}. */
