@@ -32,7 +32,7 @@ Each fix was disabled by a small edit in a copy of the project, many at once, an
 | `pulls-branch-named-mergeq-stops-landing` | `GitHubClientIT.branchThatPreventsTheFenceIsNamedAndNothingIsLocked` | The requirement always holds | Fails |
 | `pulls-k22-unreadable-stop-landing` | `ReconcilerTest.readablePullRequestIsReachedBehindAnyNumberOfUnreadableOnes` | The limit applies to all calls together | Fails |
 | `hosts-locked-conversation` | `ReportingTest.refusedCommentDoesNotKeepTheLabel`, `GitHubClientIT.commentOnALockedConversationIsRefused` | A refused step is repeated; status 403 is no refusal | Fails |
-| `hosts-old-label-event` | `GitHubClientIT.labelAndApprovalOutlastAPageOfEvents` | Only the first page is read | Passes. Its label is on that page, and the old code read the last one, so this edit was not the old fault |
+| `hosts-old-label-event` | `GitHubClientIT.labelAndApprovalOutlastAPageOfEvents` | Only the last 100 events are used | Fails |
 | `pulls-shadow-skips-git-pull-push` | `MergeHistoryTest.pushAfterGitPullFollowsTheMergeOnItsSecondParent` | The first parent is always taken | Fails |
 | `pulls-submit-after-disconnect-fails` | `GiteaStatusIT` | The canceller does not start | Not run |
 | `sign-in-needs-first-coordinator` | `SignInUrlsTest.callbackMovesToThisCoordinatorOnlyWhileThePublicOneIsDown` | Only the public URL is used | Fails |
@@ -43,15 +43,15 @@ Each fix was disabled by a small edit in a copy of the project, many at once, an
 | `pulls-disconnect-discards-team-edit` | `GiteaClientIT.connectLocksNothingWhileABranchOrAnAllowlistIsInTheWayAndDisconnectKeepsATeam` | Teams and deploy keys are not recorded | Fails |
 | `ops-K2-wait-outlives-coordinators` | `SubmitWaitTest.followsTheChangeToACoordinatorThatTheClusterNamed` | The cluster's list is ignored | Fails |
 | `client-list-skips-urgent-change` | `ControlRoutesTest.pagesListEachChangeOnceWhateverMovesBetweenThem` | The cursor is a rank | Fails |
-| `client-exit-0-without-result` | `MainTest.refusesAnIdThatStartsLikeTheHelpOption`, `LauncherIT.failsIfItsOutputCannotBeWritten` | Short options combine; errors of the writer are ignored | Fails, but not run: `LauncherIT.failsIfItsOutputCannotBeWritten` |
-| `control-succeeds-without-effect` | `ControlRoutesTest.requestThatEqualsAnUndoneOneIsStale`, `ClusterPageIT.refusesARequestThatAnotherTabHasSentAndUndone` | Every equal request is a repetition | Fails, but not run: `ClusterPageIT.refusesARequestThatAnotherTabHasSentAndUndone` |
-| `page-cannot-narrow-pause` | `WebPageIT.appliesAndListsControls` | The page of release 0.4 | Not run |
+| `client-exit-0-without-result` | `MainTest.refusesAnIdThatStartsLikeTheHelpOption`, `LauncherIT.failsIfItsOutputCannotBeWritten` | Short options combine; errors of the writer are ignored | Fails |
+| `control-succeeds-without-effect` | `ControlRoutesTest.requestThatEqualsAnUndoneOneIsStale`, `ClusterPageIT.refusesARequestThatAnotherTabHasSentAndUndone` | Every equal request is a repetition | Fails |
+| `page-cannot-narrow-pause` | `WebPageIT.appliesAndListsControls` | The page of release 0.4 | Fails |
 | `k35-verify-misses-and-misreports` | `VerifyCommandTest.countsBuildOfBusyClusterUntilTheLastRecordOfItsWorker`, `ReplayLogTest.pathsThatDifferOnlyInAnotherClientsChangeAreNoDuplicates` | Running builds are skipped; no path is partial | Fails |
 | `client-http-contract-gaps` | `ReadRoutesTest.headHasTheStatusOfGet`, `ReadRoutesTest.filtersByATargetOfTheGreatestLength`, `ReadRoutesTest.namesInvalidQueryParameter`, `FailureCauseTest.changeWithTheIdOfAChecksHeadIsAnOrdinaryChange` | Each of the four fixes is removed | Fails |
 | `dead-workers-called-outdated` | `ExplanationRoutesTest.doesNotCallAbsentWorkersOutdated` | The old text is always used | Fails |
 | `fix-told-to-wait` | `ExplanationRoutesTest.saysThatAChangeIsBeingBuiltDuringAnOutage` | The same | Fails |
-| `estimate-of-zero` | `ExplanationRoutesTest.givesNoEstimateOfZeroBehindADependencyThatAwaitsItsVerdict`, `OutagePageIT.dependencyThatAwaitsItsVerdict` | The filter is removed | The first fails. The second passes without the fix |
-| `page-details` | `ClusterPageIT.removesTheNoticeOfAnInvalidLinkAtASignIn`, `ClusterPageIT.showsALostWorkerDeadCoordinatorsAndAControlWithAnUnknownResult`, `OutagePageIT.workerThatFailsTwoJobs`, `OutagePageIT.directPushesOntoABrokenMainline` | The page of release 0.4; quarantines are not joined | The two of `OutagePageIT` fail, one at a timeout. The others were not run |
+| `estimate-of-zero` | `ExplanationRoutesTest.givesNoEstimateOfZeroBehindADependencyThatAwaitsItsVerdict`, `OutagePageIT.dependencyThatAwaitsItsVerdict` | The filter is removed | Fails. An earlier form of the second passed |
+| `page-details` | `ClusterPageIT.removesTheNoticeOfAnInvalidLinkAtASignIn`, `ClusterPageIT.showsALostWorkerDeadCoordinatorsAndAControlWithAnUnknownResult`, `OutagePageIT.workerThatFailsTwoJobs`, `OutagePageIT.directPushesOntoABrokenMainline` | The page of release 0.4; quarantines are not joined | Fails. The test of the lost worker fails at the dimming, before it reaches the Drain button |
 | `pulls-contained-stays-open` | `ReconcilerTest.pullRequestThatLandedAsPartOfAnotherIsMarkedMergedWhicheverReplyIsLost`, `ContainedEditsTest.revertedEditsAreAbsent` | No attempt counts as empty; edits are always present | Fails |
 | `pulls-pushed-child-retried-forever` | `ReconcilerTest.childThatWasPushedDirectlyIsRetargetedIfPossibleAndEnded`, `GiteaClientIT.landedPullRequestThatStillTargetsItsParentIsClosed` | Neither a new base nor a closing | Fails |
 | `pulls-button-deletion-withdraws-child` | `ReconcilerTest.queuedChildKeepsItsApprovalIfTheMergeButtonRetargetsIt` | A new base counts as a rewrite | Fails |
@@ -61,3 +61,8 @@ Each fix was disabled by a small edit in a copy of the project, many at once, an
 | `clients-gitea-private-dependency-blocks-forever` | `GiteaClientIT.dependencyThatTheQueueCannotReadBlocksOnlyWhileItIsOpen` | The timeline is ignored | Fails |
 | `clients-gitea-site-administrator-cannot-queue` | `GiteaClientIT.siteAdministratorCanQueueWithoutBeingACollaborator` | Only assignees write | Fails |
 | `clients-gitea-new-request-lifts-objection` | `GiteaClientIT.requestForChangesOutlastsANewRequestForAReview` | Only official reviews count | Fails |
+| `hosts-deferred-write-starves` | `WriteLimitTest.nextWriteOfAPullRequestPrecedesTheFirstOfALaterOne`, `WriteLimitTest.deferredWriteKeepsItsPriority`, `GitHubClientIT.labelThatWasAddedAgainSinceItWasReadIsKept`, `GitHubClientIT.branchIsKeptIfAChildWasOpenedSinceItWasRead` | Each write comes last; nothing is compared after the wait | Fails |
+| `pulls-pushed-child-retried-forever`, unqueued | `ReconcilerTest.unqueuedChildThatCannotBeRetargetedLosesItsLabelOnlyIfItIsOnTheMainline` | Status 500 is never a refusal | Fails |
+| `clients-shadow-blames-wrong-merge` | `MergeHistoryTest.fastForwardOfAnUpdatedBranchFollowsTheFormerTip`, `MergeHistoryTest.directPushWithASimilarSubjectIsNoPartOfAPullRequest` | Ids and author times are ignored | Fails |
+| `ops-backup-test-closes-real-pull-request` | `ReconcilerTest.landingOnACopyOfTheRepositoryLeavesThePullRequestAndItsBranch` | The host's tip is ignored | Fails |
+| `ops-removed-coordinator-breaks-sign-in` | `ClusterCommandTest.publicUrlMovesOnlyFromARemovedCoordinator` | The URL stays | Fails |

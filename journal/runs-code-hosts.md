@@ -4,7 +4,7 @@ Gitea was 1.25.5, and GitHub was the test server. The machine was shared, with a
 
 ## Replaced responses
 
-`ClusterResponseFaultIT` passed on Gitea. On GitHub one scenario waited for a new approval, and nothing unqualified landed. [Its fix](bug-pulls-failed-retarget-voids-approval.md) has a unit test, but that run was not repeated.
+`ClusterResponseFaultIT` passed on Gitea. On GitHub one scenario waited for a new approval, and nothing unqualified landed. [Its fix](bug-pulls-failed-retarget-voids-approval.md) has a unit test. With it, the test passed on both hosts.
 
 ## The benchmark
 

@@ -3,6 +3,7 @@ package io.mergeq.codehost;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -38,7 +39,6 @@ public record MergedPullRequest(long number, String url, String title, String au
     }
 
     private static Commit parseCommit(JsonNode node) {
-        JsonNode date = node.at("/commit/author/date");
         return new Commit(
                 node.path("sha").asText(),
                 node.at("/commit/message")
@@ -48,6 +48,15 @@ public record MergedPullRequest(long number, String url, String title, String au
                         .findFirst()
                         .orElse("")
                         .strip(),
-                date.isTextual() ? OffsetDateTime.parse(date.asText()).toInstant() : Instant.EPOCH);
+                parseTime(node.at("/commit/author/date").asText()));
+    }
+
+    /** Returns the epoch for an absent or invalid time. Git accepts any offset, such as +2000. */
+    private static Instant parseTime(String text) {
+        try {
+            return OffsetDateTime.parse(text).toInstant();
+        } catch (DateTimeParseException e) {
+            return Instant.EPOCH;
+        }
     }
 }

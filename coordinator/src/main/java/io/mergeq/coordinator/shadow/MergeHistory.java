@@ -138,12 +138,13 @@ final class MergeHistory {
                 .flatMap(pullRequest -> pullRequest.commits().get().stream())
                 .map(MergedPullRequest.Commit::id)
                 .collect(Collectors.toSet());
-        // A fast-forward adds the merges that updated the pull request. Its commits exclude those that the mainline
-        // had.
-        if (ownIds.contains(merge.id())) {
-            return ownIds.contains(parents.get(0)) && !ownIds.contains(parents.get(1));
+        // A fast-forward adds the merges that updated the pull request.
+        boolean isOwn = ownIds.contains(merge.id());
+        // Its commits exclude those that the mainline had, unless Gitea merged it before it had updated the merge base.
+        if (isOwn && !ownIds.containsAll(parents)) {
+            return ownIds.contains(parents.get(0));
         }
-        return merged.isEmpty() && hasFormerTip(parents.get(1), parents.get(0));
+        return (isOwn || merged.isEmpty()) && hasFormerTip(parents.get(1), parents.get(0));
     }
 
     /** Returns whether a pull request's merge is among the first-parent ancestors of {@code side} that {@code otherSide} lacks. */

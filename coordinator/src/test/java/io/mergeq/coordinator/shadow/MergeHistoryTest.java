@@ -121,9 +121,16 @@ class MergeHistoryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
-    void fastForwardOfAnUpdatedBranchFollowsTheFormerTip(boolean followsPullRequest, boolean hasLaterCommit)
-            throws IOException {
+    @CsvSource({
+        "true, false, false",
+        "true, true, false",
+        "false, false, false",
+        "false, true, false",
+        "true, false, true",
+        "true, true, true"
+    })
+    void fastForwardOfAnUpdatedBranchFollowsTheFormerTip(
+            boolean followsPullRequest, boolean hasLaterCommit, boolean listsFormerTip) throws IOException {
         String formerTip = pushCommit("earlier");
         if (followsPullRequest) {
             recordMerge(formerTip);
@@ -136,7 +143,7 @@ class MergeHistoryTest {
         String head = hasLaterCommit ? pushCommit("later") : update;
         recordMerge(
                 head,
-                Stream.of(own, update, head)
+                Stream.of(listsFormerTip ? formerTip : own, own, update, head)
                         .distinct()
                         .map(id -> createOriginal(id, "", 0))
                         .toArray(MergedPullRequest.Commit[]::new));
