@@ -64,3 +64,6 @@ adapted to its constructors. Otherwise the named edit was made in a copy of toda
 ## The property test
 
 On the old code, `RandomHistoryTest` fails two of its four seeds. With seed 2, a landed change is pending again after a restore. With seed 4, a change lands without one of its edits.
+
+The tests of `git-widened-change-loses-its-order`, `git-landing-removed-before-restore`, `git-large-record-stops-queue`, `ops-restore-relands-retried-change` and `ops-restore-relands-removed-commits`
+were run once with all five fixes disabled, and each failed. `CommitGraphTest` and the tests of the two later regressions of these fixes were not run without their own fix; the testers' scripts showed those bugs.

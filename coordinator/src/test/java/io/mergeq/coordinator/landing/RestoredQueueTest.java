@@ -292,6 +292,21 @@ class RestoredQueueTest {
     }
 
     @Test
+    void landsRemovedDirectPushAgainAfterTheRevertOfItsLanding() throws IOException {
+        String oldTip = remote.resolveRevision("main");
+        history.moveMainline(history.pushCommit("direct", "main", FEATURE));
+        history.moveMainline(oldTip);
+        history.branches.submitBranch("direct");
+        history.landBranch("direct");
+        history.pushCommit("main", "main", Map.of("x/feature", ""));
+
+        history.branches.submitBranch("direct", new ChangeId("again"));
+        history.resolveChange("again");
+
+        queue.assertLanded("direct", "again");
+    }
+
+    @Test
     void followsForcePushWhoseRecordExceedsMessageLimitOfHook() throws IOException {
         String oldTip = remote.resolveRevision("main");
         LandingFixture.Backup backup = queue.createBackup();

@@ -43,7 +43,7 @@ record RemovedLandings(
         Map<String, ChangeId> idsByCommit = new HashMap<>();
         Set<String> pushedCommits = new HashSet<>();
         boolean isTipRemoved = false;
-        if (!ownCommits.isEmpty() && (state.restored() || mayBeRewritten())) {
+        if (state.restored() || mayBeRewritten()) {
             for (MoveRecords.RemovedCommit removed : new MoveRecords(mirror).readRemovedCommits()) {
                 pushedCommits.add(removed.id());
                 removed.listedCommits().forEach(id -> idsByCommit.put(id, removed.change()));
@@ -53,7 +53,8 @@ record RemovedLandings(
             if (isWithdrawnPush(ownCommits, pushedCommits)) {
                 pushedCommits.clear();
             }
-            List<AcceptedBranch> changes = mayBeRewritten() ? findLandedChanges(ownCommits, forkPoint) : List.of();
+            List<AcceptedBranch> changes =
+                    mayBeRewritten() && !ownCommits.isEmpty() ? findLandedChanges(ownCommits, forkPoint) : List.of();
             for (AcceptedBranch change : Lists.reverse(changes)) {
                 change.analysis().ownCommits().forEach(id -> idsByCommit.put(id, change.getId()));
             }
