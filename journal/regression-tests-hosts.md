@@ -34,7 +34,7 @@ Each fix was disabled by a small edit in a copy of the project, many at once, an
 | `hosts-locked-conversation` | `ReportingTest.refusedCommentDoesNotKeepTheLabel`, `GitHubClientIT.commentOnALockedConversationIsRefused` | A refused step is repeated; status 403 is no refusal | Fails |
 | `hosts-old-label-event` | `GitHubClientIT.labelAndApprovalOutlastAPageOfEvents` | Only the last 100 events are used | Fails |
 | `pulls-shadow-skips-git-pull-push` | `MergeHistoryTest.pushAfterGitPullFollowsTheMergeOnItsSecondParent` | The first parent is always taken | Fails |
-| `pulls-submit-after-disconnect-fails` | `GiteaStatusIT` | The canceller does not start | Not run |
+| `pulls-submit-after-disconnect-fails` | `GiteaStatusIT` | The canceller does not start | Fails |
 | `sign-in-needs-first-coordinator` | `SignInUrlsTest.callbackMovesToThisCoordinatorOnlyWhileThePublicOneIsDown` | Only the public URL is used | Fails |
 | `hosts-comment-budget` | `GitHubClientIT.onlyWrittenCommentsCountAgainstTheHourlyLimit` | Each call takes a permit | Fails |
 | `hosts-sign-in-after-rename` | `AccountVerifierTest.revokedRightsEndAfterTheMaximumAge` | No redirect is followed | Fails |

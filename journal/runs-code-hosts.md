@@ -42,3 +42,7 @@ Of 30 pull requests, 25 landed, 6 of them stacked. None landed twice, unqualifie
 That attempt had failed as `parent_not_landed`, which the checker permits, and the next one landed.
 
 With squash and without an upgrade, six leaders died, three of them before and two after a push to the mainline. Of 25 pull requests, 24 landed, and the checker found no problem.
+
+## The scripts of the known bugs
+
+All 30 scripts for code hosts passed on the code of release 0.5, two at a time on three cores.

@@ -17,7 +17,12 @@ import java.util.stream.Stream;
  */
 public record MergedPullRequest(long number, String url, String title, String author, Supplier<List<Commit>> commits) {
     /** A commit of the pull request. A rebase keeps its {@code firstLine} and its {@code authorTime}. */
-    public record Commit(String id, String firstLine, Instant authorTime) {}
+    public record Commit(String id, String firstLine, Instant authorTime) {
+        /** The epoch stands for an unknown time. */
+        public boolean mayHaveAuthorTime(Instant time) {
+            return authorTime.equals(time) || authorTime.equals(Instant.EPOCH);
+        }
+    }
 
     /**
      * Returns the element of {@code pulls} whose merge ended with {@code commit}. Gitea and GitHub have the same fields.

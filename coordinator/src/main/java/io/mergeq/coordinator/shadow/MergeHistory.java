@@ -49,7 +49,7 @@ final class MergeHistory {
 
         boolean isRebaseOf(MergedPullRequest.Commit original) {
             return id.equals(original.id())
-                    || (firstLine.equals(original.firstLine()) && authorTime.equals(original.authorTime()));
+                    || (firstLine.equals(original.firstLine()) && original.mayHaveAuthorTime(authorTime));
         }
     }
 
@@ -213,8 +213,7 @@ final class MergeHistory {
         // A squash has a new author time. A template can replace the message of the last commit of a rebase.
         if (originals.stream()
                 .noneMatch(original -> original.id().equals(lastCommit.id())
-                        || (lastCommit.parents().size() == 1
-                                && original.authorTime().equals(lastCommit.authorTime())))) {
+                        || (lastCommit.parents().size() == 1 && original.mayHaveAuthorTime(lastCommit.authorTime())))) {
             return 0;
         }
         return (int) Lists.reverse(earlierCommits).stream()

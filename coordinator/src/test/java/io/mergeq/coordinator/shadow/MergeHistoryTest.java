@@ -59,6 +59,17 @@ class MergeHistoryTest {
     }
 
     @Test
+    void rebasedCommitsWithUnknownAuthorTimesAreOneMerge() throws IOException {
+        pushCommit("first", 1);
+        String last =
+                recordMerge(pushCommit("second", 2), createOriginal("a", "first", 0), createOriginal("b", "second", 0));
+
+        assertThat(pollMerges(start).orElseThrow())
+                .extracting(MainlineMerge::commit)
+                .containsExactly(last);
+    }
+
+    @Test
     void commitWaitsForTheHostsRecordBeforeItCountsAsADirectPush() throws IOException {
         String late = pushCommit("late");
         assertThat(pollMerges(start).orElseThrow()).isEmpty();
