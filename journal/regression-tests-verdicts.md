@@ -26,7 +26,7 @@ Each fix was disabled alone by a small edit of release 0.5, and its test was run
 | `raft-overtaken-three-times` | `MoveTest.changeThatArrivesDuringARoundIsPassedInOnlyTwoRounds` | A move does not extend its round | Fails |
 | `verdict-losing-worker-never-quarantined` | `FailureCauseTest.workersThatLoseEveryBuildAreQuarantined` | A pass contradicts no loss | Fails |
 | `verdict-idle-queue-lands-on-one-pass` | `FailureCauseTest.changeThatArrivesWithoutCapacityNeedsThePassesOfAnIdleQueue` | The number of passes is not computed again | Fails |
-| `healthy-workers-quarantined`, its fixed part | `WorkerMonitorTest.buildsThatAnOutageFailsAfterItsEndCauseNoQuarantine` | Builds from an outage count | Fails |
+| `healthy-workers-quarantined`, its first fix | `WorkerMonitorTest.buildsThatAnOutageFailsAfterItsEndCauseNoQuarantine` | Builds from an outage count | Fails |
 | `deep-urgent-stack-stalls` | `AdaptivePlannerTest.moveOfADeepStackTakesLittleWorkAtOnce` | All moved changes are inserted at once | Fails |
 | `client-stacked-batch-kills-cluster` | `PendingChangeLimitTest.refusesAStackWhoseInheritedTargetsExceedALimit` | Admission ignores inherited targets | Fails |
 | `k30-limits-omit-memory` | `SubmissionAdmissionTest` | No reservations, and builds are not counted | 2 of 3 fail |
@@ -39,5 +39,18 @@ Each fix was disabled alone by a small edit of release 0.5, and its test was run
 | The same, with required jobs | `RequiredJobsPlanningTest.pushesToAnotherTargetPostponeNoBreakage` | A check of one job does not keep pushes apart | Fails |
 | `verdict-earlier-check-releases-rewrite-holds` | `HeldChangeTest.checkFromBeforeAForcePushEndsNoHold` | Any verified push ends the hold | 2 of 2 fail |
 | `verdict-new-dependency-fails-valid-change` | `AddedDependenciesTest.failureBehindANewEdge*` | Named targets are kept | 2 of 2 fail |
-| `verdict-new-target-check-is-empty` | `AddedDependenciesTest.check*` | Checks are not extended | 2 of 2 fail |
+| `verdict-new-target-check-is-empty` | `AddedDependenciesTest.check*`, before its fix was [replaced](bug-review-pending-edge-breaks-healthy-target.md) | Checks are not extended | 2 of 2 fail |
 | `k28-false-rejections` | `known-bugs/k28-false-rejections.py` | Open | |
+
+These fixes were disabled together, in one run:
+
+| Bug | Test | How the fix was disabled | Result |
+| --- | --- | --- | --- |
+| `healthy-workers-quarantined` | `WorkerMonitorTest.failuresThat*` | No failure counts as repeated | 2 of 2 fail |
+| `review-pending-edge-breaks-healthy-target` | `HeldChangeTest.changeThatAddsABrokenDependency*` | Added dependencies are ignored | 4 of 4 fail |
+| `rewrite-hold-awaits-other-pushes` | `HeldChangeTest.pushesToAnotherTarget*` | Any check of a push delays the retry | Fails |
+| `verdict-contained-fix-never-lands` | `HeldChangeTest.fixLandsAlthough*` and `containedFix*` | No contained change is retried | 7 of 7 fail |
+| `verdict-contained-prerequisite-ignored` | `HeldChangeTest.changeWaitsForAContained*` | No contained change is awaited | 2 of 2 fail |
+| `clients-broken-ci-machine-fails-valid-change` | `HeldChangeTest.jobsThatNeverPass*` | Any number of failures suffices | The valid case fails |
+
+`ContainedBranchTest.landsIfSuccessorOfContainerLacksItsChild` failed while the fix of `verdict-container-waits-for-contained-child` was incomplete.
