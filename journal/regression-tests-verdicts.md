@@ -54,3 +54,5 @@ These fixes were disabled together, in one run:
 | `clients-broken-ci-machine-fails-valid-change` | `HeldChangeTest.jobsThatNeverPass*` | Any number of failures suffices | The valid case fails |
 
 `ContainedBranchTest.landsIfSuccessorOfContainerLacksItsChild` failed while the fix of `verdict-container-waits-for-contained-child` was incomplete.
+
+`tools/check-planted-bugs` caught 28 of 28 bugs on abbdee61.

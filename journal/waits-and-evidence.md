@@ -65,22 +65,16 @@ A second variant ends the breakage without a fix. With `-Dliveness.rulesVersion=
 - A pass on some targets makes a worker trusted for all, also if the build had only ignored paths. That matters only for the second failure, so a valid change still needs a flake or two bad workers to fail.
 - With one worker, `builds_lost` cannot require losses on several, and on an idle queue it cannot require passes of other changes. Release 0.4 promised both, and left such changes pending forever.
 
-
 ## Cost
 
-Each row compares release 0.4 with commit 289743de on the paired seeds 9,001 to 9,100. Times are geometric means in minutes,
+Each row compares release 0.4 with commit 27a5a8fe on the paired seeds 9,001 to 9,100. Times are geometric means in minutes,
 with the relative change and its standard error. False rejections are means per run, with the standard error of their difference.
 
 | Profile | Seeds | p50 | p99 | p95 time to fail | False rejections |
 | --- | --- | --- | --- | --- | --- |
-| `peak` | 100 | 37.0 to 37.8, +2.2% (0.2) | 51.2 to 56.0, +9.3% (0.8) | 47.5 to 50.4, +6.3% (0.5) | 0.54 to 0.49 (0.03) |
-| `mixed` | 100 | 32.8 to 33.0, +0.4% (0.6) | 53.0 to 54.1, +2.0% (1.2) | 50.4 to 50.9, +0.9% (1.7) | 0.78 to 0.65 (0.07) |
+| `peak` | 100 | 37.0 to 37.8, +2.2% (0.2) | 51.2 to 56.0, +9.3% (0.8) | 47.5 to 50.4, +6.3% (0.6) | 0.54 to 0.49 (0.03) |
+| `mixed` | 100 | 32.8 to 32.9, +0.3% (0.6) | 53.0 to 53.9, +1.6% (1.3) | 50.4 to 50.1, -0.7% (2.0) | 0.78 to 0.65 (0.07) |
 
-On `mixed`, 4.84 intermittent defects landed per run before, and 4.69 after (0.13). The changes were not measured one by one. The likely cause of the cost on `peak` is the stricter evidence: refuted failures no longer count, and a check must not pass before the failure ends.
+On `mixed`, 4.84 intermittent defects landed per run before, and 4.70 after (0.13). The changes were not measured one by one. The likely cause of the cost on `peak` is the stricter evidence: refuted failures no longer count, and a check must not pass before the failure ends.
 
-After the [last change of the hold rule](bug-verdict-defects-cycle-through-holds.md), the same comparison on the seeds from 9,001 gave:
-
-| Profile | Seeds | p50 | p99 | p95 time to fail | False rejections |
-| --- | --- | --- | --- | --- | --- |
-| `peak` | 80 | 37.0 to 37.8, +2.3% (0.2) | 51.2 to 56.1, +9.5% (0.9) | 47.5 to 50.3, +5.9% (0.6) | 0.55 to 0.47 (0.04) |
-| `mixed` | 80 | 33.0 to 32.9, -0.1% (0.7) | 53.5 to 54.3, +1.4% (1.5) | 51.0 to 50.3, -1.4% (2.3) | 0.72 to 0.60 (0.08) |
+The earlier commit 289743de had the same p99 on `peak`, and +2.0% (1.2) on `mixed`. The simulator has one permanent worker and no repository, so these figures omit the rules for quarantines, CI jobs, added dependencies and contained branches.
