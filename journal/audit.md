@@ -540,6 +540,18 @@ Later runs, also with seed 1 and on three or four cores each:
 `fault-tests/run dead-coordinator --coordinators 5` missed the same limit at a load of up to 160, with 19 to 30 s against 15 s. On 16 idle cores it passed at `7fa7d2ce`, with 4.6 to 4.8 s. The audit's scenario was not repeated.
 `upgrade-from-0.2` passed again at that commit, in git mode with seed 57.
 
+The scenarios without a passing run then ran on `abbdee61`, with seed 1 and the optimizing compiler. Each had five cores (`random` six), which compilations and tests shared, at a machine load of 20 to 105.
+
+| Scenario | Result |
+| --- | --- |
+| `ci-platforms`, `restore-with-jobs`, `pull-requests` | Passed |
+| `upgrade-from-0.3` | Passed in simulated mode. An earlier run of both modes at once was stopped after 15 minutes, because it overloaded the machine. Git mode has no result |
+| `five-coordinators`, simulated | **Failed** one of two restarts beside a dead coordinator: on an empty disk, it had recovered after 14.5 s, but was not ready after 15 s. The cores were saturated. No other property was violated. Git mode was not run |
+| `fault-tests/run failover` | Passed: a median of 1.2 s and at most 1.7 s after a kill, 1.3 s and 2.2 s after a pause |
+| `quorum-loss`, `link-faults` | Passed: none of 8,856 builds was lost, and the longest of 25 outages took 1.7 s |
+| `dead-worker` | **Failed**: [112 paths did not run again in time](bug-worker-crash-stops-speculation.md) |
+| `random` | **Failed**: [the queue did not drain in time](bug-held-defects-drain-slowly.md) |
+
 ### Many workers on one machine
 
 `c6c6f4f3` replayed an hour of `scale-10x`, seed 43, at speedup 15 on 300 worker processes. With the coordinators and the client they had 9 cores, at a load of 160 to 330, and used about 40 GB.

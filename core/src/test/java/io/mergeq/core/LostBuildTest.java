@@ -1,7 +1,9 @@
 package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergeq.core.attribution.LostBuilds;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
@@ -78,6 +80,26 @@ class LostBuildTest {
 
         loseConfirmations(1);
         assertThat(queue.findFailureReason("a")).isEqualTo(FailureReason.BUILDS_LOST);
+    }
+
+    /** An open bug: see journal/bug-worker-crash-stops-speculation.md. */
+    @Test
+    void twoIncidentsDoNotStopTheBuildsOfADependentChange() {
+        queue.submitChange("b", "x");
+        for (int incident = 0; incident < 2; incident++) {
+            List<BuildSpec> builds = new ArrayList<>(List.of(queue.fundPath("b")));
+            for (int index = 0; index < BuildKind.MAX_HEDGES; index++) {
+                builds.add(queue.fundBuild("b", BuildKind.HEDGE));
+            }
+            builds.forEach(build -> queue.finishBuild(build, BuildResult.LOST));
+        }
+
+        boolean isStopped =
+                LostBuilds.hasReachedLimit(queue.getView().findPendingChange(new ChangeId("b")), queue.getView());
+
+        assertThatThrownBy(() -> assertThat(isStopped).isFalse())
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test
