@@ -1,7 +1,6 @@
 package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.attribution.LostBuilds;
 import io.mergeq.core.command.AttributionCommand;
@@ -82,24 +81,25 @@ class LostBuildTest {
         assertThat(queue.findFailureReason("a")).isEqualTo(FailureReason.BUILDS_LOST);
     }
 
-    /** An open bug: see journal/bug-worker-crash-stops-speculation.md. */
     @Test
-    void twoIncidentsDoNotStopTheBuildsOfADependentChange() {
+    void speculationStopsAfterFiveIncidentsHoweverManyBuildsEachLoses() {
         queue.submitChange("b", "x");
-        for (int incident = 0; incident < 2; incident++) {
+        List<Boolean> isStopped = new ArrayList<>();
+        for (int incident = 0; incident < 5; incident++) {
             List<BuildSpec> builds = new ArrayList<>(List.of(queue.fundPath("b")));
             for (int index = 0; index < BuildKind.MAX_HEDGES; index++) {
                 builds.add(queue.fundBuild("b", BuildKind.HEDGE));
             }
+            builds.add(queue.fundPath("b", "a"));
+            for (int index = 0; index < BuildKind.MAX_HEDGES; index++) {
+                builds.add(queue.fundBuild("b", BuildKind.HEDGE, "a"));
+            }
             builds.forEach(build -> queue.finishBuild(build, BuildResult.LOST));
+            isStopped.add(
+                    LostBuilds.isRepeatedlyLost(queue.getView().findPendingChange(new ChangeId("b")), queue.getView()));
         }
 
-        boolean isStopped =
-                LostBuilds.hasReachedLimit(queue.getView().findPendingChange(new ChangeId("b")), queue.getView());
-
-        assertThatThrownBy(() -> assertThat(isStopped).isFalse())
-                .as("expected to fail")
-                .isInstanceOf(AssertionError.class);
+        assertThat(isStopped).containsExactly(false, false, false, false, true);
     }
 
     @Test

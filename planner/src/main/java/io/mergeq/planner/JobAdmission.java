@@ -59,7 +59,7 @@ public record JobAdmission(List<RequiredJob> jobs, List<RequiredJob> startableJo
 
     /** A change that keeps losing builds waits for its dependencies, one of which may be the cause. */
     public boolean admitsChange(PendingChange change, QueueView queue) {
-        return !(LostBuilds.hasReachedLimit(change, queue) && change.hasDependencies())
+        return !(LostBuilds.isRepeatedlyLost(change, queue) && change.hasDependencies())
                 && (jobs.isEmpty()
                         || JobLedger.admitsBuild(
                                 RequiredJob.selectJobs(jobs, change.getSpec().targets()),

@@ -45,7 +45,7 @@ public final class FailureConfirmation {
     private static final int MAX_SEARCHED_DEPENDENCIES = 256;
 
     /** The number of builds that must be lost although their check had already passed. */
-    private static final int LOSSES_AFTER_CHECK = 3;
+    static final int LOSSES_AFTER_CHECK = 3;
 
     // The least time for which a build must keep timing out if only its parts have passed checks.
     private static final long MIN_TIMEOUT_SPAN_MS = 120_000;

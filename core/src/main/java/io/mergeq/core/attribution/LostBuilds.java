@@ -42,6 +42,16 @@ public final class LostBuilds {
                                 .anyMatch(job -> areEnoughWorkers(findWorkers(job, losses.stream()), job, queue)));
     }
 
+    /**
+     * Returns whether a planner should stop speculating on {@code change}. That happens before the incidents which it may cause
+     * suffice for the verdict of another change.
+     */
+    public static boolean isRepeatedlyLost(PendingChange change, QueueView queue) {
+        return change.lossCounter.getIncidentCount()
+                        >= VerdictRules.MAX_LOST_BUILDS - FailureConfirmation.LOSSES_AFTER_CHECK
+                && hasReachedLimit(change, queue);
+    }
+
     public static boolean isAttributable(Build build) {
         BuildCompletion completion = build.getRecord().completion();
         return completion != null
@@ -70,17 +80,11 @@ public final class LostBuilds {
                 .toList();
     }
 
-    /** Counts the {@code losses}, in order of completion, that did not overlap. One incident loses all builds that run. */
+    /** Counts the {@code losses}, in order of completion, that did not overlap. */
     static int countConsecutiveLosses(List<Build> losses) {
-        int count = 0;
-        long endMs = Long.MIN_VALUE;
-        for (Build loss : losses) {
-            if (loss.getSpec().fundedAtMs() >= endMs) {
-                count++;
-                endMs = loss.getSpec().fundedAtMs() + loss.getRecord().getDurationMs();
-            }
-        }
-        return count;
+        LossCounter counter = new LossCounter();
+        losses.forEach(counter::addLoss);
+        return counter.getIncidentCount();
     }
 
     /** Only the workers of {@code job} count, because no other worker can lose it. */

@@ -3,6 +3,8 @@ package io.mergeq.core.queue;
 import io.mergeq.core.Internal;
 import io.mergeq.core.attribution.DeferredFailure;
 import io.mergeq.core.attribution.FailureConfirmation;
+import io.mergeq.core.attribution.LossCounter;
+import io.mergeq.core.attribution.LostBuilds;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
@@ -58,6 +60,10 @@ public final class PendingChange {
 
     @Internal
     public final List<Build> inconclusiveBuilds = new ArrayList<>();
+
+    /** Also counts evicted builds. A snapshot omits those, so no result of a command may depend on it. */
+    @Internal
+    public final LossCounter lossCounter = new LossCounter();
 
     Conflicts conflicts = new Conflicts(this, List.of());
 
@@ -313,6 +319,9 @@ public final class PendingChange {
         getBuildList(build.getRecord()).add(build);
         if (graph != null && build.getRecord().result() == BuildResult.FAILED) {
             graph.addFailingChange(this);
+        }
+        if (LostBuilds.isAttributable(build)) {
+            lossCounter.addLoss(build);
         }
         if (inconclusiveBuilds.size() > MAX_INCONCLUSIVE_BUILDS) {
             inconclusiveBuilds.remove(0);
