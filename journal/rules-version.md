@@ -50,3 +50,8 @@ No function of the stored state can equal a replica of 0.3 that never restarted.
 precedes the landing of its first dependency, and in the other it follows. Then 32 lost builds evict the probe's record, and the head's
 failure is deferred. The two snapshots are equal, but the next landing ends the deferral in only one. The same `FundBuild` is then
 accepted by one and rejected by the other.
+
+## Logs of unreleased commits
+
+Version 4 stayed open until release 0.5, so its verdict rules changed between commits. A log that an earlier commit of 0.5 wrote opens, but is replayed with today's rules.
+A second reader, a model, saw a change that `abbdee61` had failed for a contained prerequisite become pending again, and land. Logs of released versions replay unchanged.
