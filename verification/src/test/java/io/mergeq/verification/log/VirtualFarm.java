@@ -80,6 +80,7 @@ final class VirtualFarm {
     private QueueStateMachine replica;
     private boolean completesPushes = true;
     private boolean oneBuildWorkers;
+    private boolean restoresReplica = true;
     private Function<Run, Result> model = run -> PASS;
 
     /** Creates the workers {@code worker-0}, {@code worker-1} and so on, and a budget of all their slots. */
@@ -212,6 +213,11 @@ final class VirtualFarm {
         oneBuildWorkers = true;
     }
 
+    /** Stops restoring the replica before each command, which dominates the duration of a test with hundreds of changes. */
+    void disableSnapshots() {
+        restoresReplica = false;
+    }
+
     private void landChanges() {
         String commit = queue.getMainline().getCommit();
         if (commit != null && queue.getMainline().getIntent() == null) {
@@ -229,7 +235,9 @@ final class VirtualFarm {
 
     void applyCommand(Command command) {
         Transition transition = machine.applyCommand(loop.getNowMs(), command);
-        replica = QueueStateMachine.restoreSnapshot(copyThroughCodec(replica.createSnapshot()), replicaHistory);
+        if (restoresReplica) {
+            replica = QueueStateMachine.restoreSnapshot(copyThroughCodec(replica.createSnapshot()), replicaHistory);
+        }
         assertThat(replica.applyCommand(loop.getNowMs(), command)).isEqualTo(transition);
         planner.observeTransition(transition);
         for (LogEntry entry : converter.convertTransition(transition)) {
