@@ -1,13 +1,21 @@
-# A worker's crash stops the speculation of a change (open)
+# A worker's crash stopped the speculation of a change
 
-Found by a model, with `fault-tests/run dead-worker` on `abbdee61`. 2,064 paths ran elsewhere within 12.6 s, but 112 did not within 15 s, and 48 of those never. Over 2,000 slots were free. P1 to P6 held.
-Release 0.4 passed, so this is a regression.
+Found by a model, with `fault-tests/run dead-worker` on `abbdee61`. 112 paths did not run elsewhere within 15 s, and 48 of those never, although over 2,000 slots were free. P1 to P6 held.
+On 8 cores each, `831a755b` missed 118 paths and release 0.4 none, so this was a regression.
 
-**Cause, by the log and by reading.** Since `40f41981`, `JobAdmission.admitsChange` refuses a change with dependencies once it has 8 lost builds, because a dependency may be what kills the workers.
-The verdict counts overlapping losses once, but this limit counts each, and one crash can lose over 8 builds of a change. All 28 affected changes had lost builds in an earlier kill, and none of the 659 without such a loss was affected.
-One of the 28 had a deferred failure instead, which the scenario's exemption does not cover.
+**Cause.** Since `40f41981`, `JobAdmission.admitsChange` refused a change with dependencies once it had 8 lost builds, because a dependency may be what kills the workers.
+The verdict counts overlapping losses once, but this limit counted each, and one crash can lose over 8 builds of a change.
 
-**Tried.** Counting overlapping losses once. A change retains only its latest 32 inconclusive builds, so with five lost builds per crash it then never reached the limit, and could kill workers without end.
-That is worse than the delay, and was not kept. A count of incidents in the replicated state would work, and was not built.
+**Tried.** Counting the incidents among the retained builds. A change retains only its latest 32 inconclusive builds, so with five lost builds per crash it never reached the limit, and could kill workers without end.
 
-**Test.** `LostBuildTest.twoIncidentsDoNotStopTheBuildsOfADependentChange` is marked as expected to fail.
+**Fix.** A change also counts its incidents as they happen, and stops speculating only after five. The verdict of another change needs three more. Only planners read the count, so it is in no snapshot, and no command's result changes.
+
+**Test.** `LostBuildTest.speculationStopsAfterFiveIncidentsHoweverManyBuildsEachLoses`.
+
+**Cost.** A change that kills its workers can do so five times before it waits for its dependencies. A coordinator that loads a snapshot knows only the retained builds, and may allow more.
+
+## The scenario still reports one path
+
+In one run with the fix, on 10 cores, 2,155 paths ran elsewhere within 10.7 s, and the check reported one. Its change had failed five builds, and its failure had been deferred 43 s before the kill. The confirming build ran on a live worker throughout, and decided it.
+The manual exempts such a change. The check does so only if the verdict cites a failure from before the cancellation, and this verdict cited the confirming build.
+The check is unchanged, because a wider exemption would be less strict. The scenario therefore **still fails**.
