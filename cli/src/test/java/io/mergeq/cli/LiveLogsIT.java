@@ -101,11 +101,13 @@ class LiveLogsIT {
                     () -> cluster.runCommand("logs", "change", "--job=lint")
                             .standardOutput()
                             .endsWith("mergeq: passed\n"));
-            String build = client.getChange("change").builds().get(0).id();
 
-            assertThat(client.getBuildLog(build)).isEqualTo(new BuildLog(build, "", 0, false));
+            assertThat(client.getBuildLog("b1")).isEqualTo(new BuildLog("b1", "", 0, false));
 
             Files.createFile(signals.resolve("release"));
+            ProcessCluster.waitUntil(
+                    "the verdict", () -> client.getChange("change").verdict() != null);
+            String build = client.getChange("change").verdict().build();
             ProcessCluster.waitUntil(
                     "the log of the build",
                     () -> cluster.runCommand("logs", "--build", build)
