@@ -12,8 +12,10 @@ import java.util.List;
 /**
  * The changes for whose required jobs the workers have room. A policy skips the others, whose builds would be rejected, so that
  * a busy or absent platform does not delay the changes that do not need it.
+ *
+ * @param lostChanges the changes that keep losing builds. One of them may kill the workers, so their dependents are skipped too
  */
-public record JobAdmission(List<RequiredJob> jobs, List<RequiredJob> startableJobs, List<RequiredJob> blockedJobs) {
+public record JobAdmission(List<RequiredJob> jobs, List<RequiredJob> startableJobs, List<RequiredJob> blockedJobs, List<PendingChange> lostChanges) {
     /** Any build can fill a platform, after which the further builds of the round are rejected. */
     private static final int MAX_BUILDS_PER_ROUND = 16;
 
@@ -36,6 +38,10 @@ public record JobAdmission(List<RequiredJob> jobs, List<RequiredJob> startableJo
                 startable,
                 jobs.stream()
                         .filter(job -> ledger.isBlocked(job) || (reserved.contains(job) && !startable.contains(job)))
+                        .toList(),
+                queue.getPendingChanges().stream()
+                        .limit(MAX_SEARCHED_CHANGES)
+                        .filter(change -> LostBuilds.isRepeatedlyLost(change, queue))
                         .toList());
     }
 
@@ -60,6 +66,7 @@ public record JobAdmission(List<RequiredJob> jobs, List<RequiredJob> startableJo
     /** A change that keeps losing builds waits for its dependencies, one of which may be the cause. */
     public boolean admitsChange(PendingChange change, QueueView queue) {
         return !(LostBuilds.isRepeatedlyLost(change, queue) && change.hasDependencies())
+                && (lostChanges.isEmpty() || lostChanges.stream().noneMatch(change::dependsOn))
                 && (jobs.isEmpty()
                         || JobLedger.admitsBuild(
                                 RequiredJob.selectJobs(jobs, change.getSpec().targets()),

@@ -36,7 +36,7 @@ final class ValueAllocator {
     /** Keyed by negated value, so that the least valuable running build is first. */
     private final CandidateHeap<HeadEntry> runningBuilds = new CandidateHeap<>();
 
-    private JobAdmission admission = new JobAdmission(List.of(), List.of(), List.of());
+    private JobAdmission admission = new JobAdmission(List.of(), List.of(), List.of(), List.of());
     private double meanLogPrice;
 
     ValueAllocator(QueueView queue, PlannerParameters parameters) {
