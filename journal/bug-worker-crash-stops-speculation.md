@@ -8,7 +8,7 @@ The verdict counts overlapping losses once, but this limit counted each, and one
 
 **Tried.** Counting the incidents among the retained builds. A change retains only its latest 32 inconclusive builds, so with five lost builds per crash it never reached the limit, and could kill workers without end.
 
-**Fix.** A change also counts its incidents as they happen, and stops speculating only after five. The verdict of another change needs three more. Only planners read the count, so it is in no snapshot, and no command's result changes.
+**Fix.** A change also counts its incidents as they happen, and stops speculating only after five. The verdict of another change needs three more, so [its dependents stop too](bug-review-core-dependent-kills-valid-dependency.md). Only planners read the count, so it is in no snapshot, and no command's result changes.
 
 **Test.** `LostBuildTest.speculationStopsAfterFiveIncidentsHoweverManyBuildsEachLoses`.
 

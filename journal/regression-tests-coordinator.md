@@ -14,3 +14,12 @@ Each test below was run with the named edit in a copy of today's code, and faile
 | `k30-limits-omit-memory` | `LargeEntryCacheTest.readsALargeEntryOnceUntilTheLogIsTruncated` | No entry counts as large |
 | A logged batch of 0.4 with oversized stacks | `OversizedStacksTest`, 2 of 3 | Entries of rules version 3 are not checked |
 | `k37-wrong-conflict-named` | `ReportingTest.failureCommentNamesTheConflictingPullRequestAndTheFailingLines` | The former text |
+| `ops-missing-revocations-readmit-worker` | `CoordinatorNodeTest.refusesToStartWithoutTheRevocationsThatItHasRead` | `RevocationsMarker.requireRevocations` never throws |
+| `ops-missing-revocations-readmit-worker` | `ClusterCommandTest.deletedRevocationsAreNeitherReplacedNorOmittedFromANewCoordinator` | The same |
+| `ops-recover-ignores-erased-survivor` | `DeadMemberTest.recoveryCountsASurvivorThatHasLostItsDisk` | `ClusterRecovery` ignores `findSurvivorsWithoutData` |
+| `ops-redeployed-restore-starts-epoch` | `DamagedStorageTest.initialDirectoryOnAReplacedDiskStartsNoEpoch` (case 1) | `InitialSnapshot.completeStorage` raises the epoch again |
+| `ops-copy-after-restore-stops-cluster` | `DamagedStorageTest.initialDirectoryOnAReplacedDiskStartsNoEpoch` (case 2) | `InitialSnapshot.completeStorage` ignores `hasJoined` |
+| `ops-restore-in-new-directory-drops-pull-requests` | `StaleChangeCancellerTest.waitsOnlyForThePauseOfARestore` | `tryCancelChanges` ignores the pause of a restore |
+| `push-interval-ends-at-failover` | `LandingOptionsTest.waitsForMinimumIntervalAfterTheLandingOfAnotherLeader` | `Lander` ignores `isWithinPushInterval` |
+| `ops-pause-does-not-stop-push` | `PausedPushTest.abandonsThePushAndLandsTheChangeAtTheResume` | `Lander` does not set `pushedIntent` |
+| `worker-crash-stops-speculation` | `LostBuildTest.speculationStopsAfterFiveIncidentsHoweverManyBuildsEachLoses` | `LossCounter.addLoss` counts every loss |

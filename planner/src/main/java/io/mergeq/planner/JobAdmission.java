@@ -15,7 +15,11 @@ import java.util.List;
  *
  * @param lostChanges the changes that keep losing builds. One of them may kill the workers, so their dependents are skipped too
  */
-public record JobAdmission(List<RequiredJob> jobs, List<RequiredJob> startableJobs, List<RequiredJob> blockedJobs, List<PendingChange> lostChanges) {
+public record JobAdmission(
+        List<RequiredJob> jobs,
+        List<RequiredJob> startableJobs,
+        List<RequiredJob> blockedJobs,
+        List<PendingChange> lostChanges) {
     /** Any build can fill a platform, after which the further builds of the round are rejected. */
     private static final int MAX_BUILDS_PER_ROUND = 16;
 
