@@ -552,6 +552,14 @@ The scenarios without a passing run then ran on `abbdee61`, with seed 1 and the 
 | `dead-worker` | **Failed**: [112 paths did not run again in time](bug-worker-crash-stops-speculation.md) |
 | `random` | **Failed**: [the queue did not drain in time](bug-held-defects-drain-slowly.md) |
 
+These ran once each on `d20e17e2`, whose code differs from the final one only in its formatting. All passed. Other runs shared the machine, at a load of up to 47.
+
+| Command | Runs |
+| --- | --- |
+| `audit/run` | `five-coordinators` (simulated, 16 cores); `upgrade-from-0.2` (git, seed 57); `restore` and `incidents` (git); `pull-requests` |
+| `fault-tests/run` | `git`, with 94 faults; `dead-worker` |
+| `tools/simulate-faults` | 10,000 seeds, with 218,723 landed changes |
+
 ### Many workers on one machine
 
 `c6c6f4f3` replayed an hour of `scale-10x`, seed 43, at speedup 15 on 300 worker processes. With the coordinators and the client they had 9 cores, at a load of 160 to 330, and used about 40 GB.

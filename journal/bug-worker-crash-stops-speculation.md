@@ -14,8 +14,8 @@ The verdict counts overlapping losses once, but this limit counted each, and one
 
 **Cost.** A change that kills its workers can do so five times before it waits for its dependencies. A coordinator that loads a snapshot knows only the retained builds, and may allow more.
 
-## The scenario still reports one path
+## The scenario can report a path that awaits a confirmation
 
-In one run with the fix, on 10 cores, 2,155 paths ran elsewhere within 10.7 s, and the check reported one. Its change had failed five builds, and its failure had been deferred 43 s before the kill. The confirming build ran on a live worker throughout, and decided it.
+With the final code, one run passed: 2,499 paths ran elsewhere within 10.3 s. In one run with the first fix, on 10 cores, 2,155 paths ran elsewhere within 10.7 s, and the check reported one. Its change had failed five builds, and its failure had been deferred 43 s before the kill. The confirming build ran on a live worker throughout, and decided it.
 The manual exempts such a change. The check does so only if the verdict cites a failure from before the cancellation, and this verdict cited the confirming build.
-The check is unchanged, because a wider exemption would be less strict. The scenario therefore **still fails**.
+The check is unchanged, because a wider exemption would be less strict. The scenario can therefore **still fail**.

@@ -23,3 +23,8 @@ Each test below was run with the named edit in a copy of today's code, and faile
 | `push-interval-ends-at-failover` | `LandingOptionsTest.waitsForMinimumIntervalAfterTheLandingOfAnotherLeader` | `Lander` ignores `isWithinPushInterval` |
 | `ops-pause-does-not-stop-push` | `PausedPushTest.abandonsThePushAndLandsTheChangeAtTheResume` | `Lander` does not set `pushedIntent` |
 | `worker-crash-stops-speculation` | `LostBuildTest.speculationStopsAfterFiveIncidentsHoweverManyBuildsEachLoses` | `LossCounter.addLoss` counts every loss |
+| `review-core-dependent-kills-valid-dependency` | `WorkerCrashTest` | `lostChanges` is ignored |
+| `git-old-branch-exhausts-heap` | `CommitGraphTest.refusesBranchThatLeftTheMainlineTooLongAgo` | No limit on the commits of a graph |
+| `review-git-enabling-edit-lands-unbuilt` | `CurrentGraphTest.rebuildsAChangeOnceIfAFileOfAnotherTargetEnablesItsDependency` | Definitions are not compared |
+| `review-git-reland-after-accidental-push` | `RestoredQueueTest.landsRemovedDirectPushAgainAfterTheRevertOfItsLanding` | The former condition |
+| `clients-shadow-blames-wrong-merge` | `MergeHistoryTest.fastForwardOfAnUpdatedBranchFollowsTheFormerTip` and `rebasedCommitsWithUnknownAuthorTimesAreOneMerge`, `MergedPullRequestTest` | The former conditions; an invalid time throws |
