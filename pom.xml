@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.mergeq</groupId>
   <artifactId>mergeq-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A speculative merge queue</description>
 
@@ -16,6 +16,7 @@
     <module>git</module>
     <module>codehost</module>
     <module>event-loop</module>
+    <module>test-reports</module>
     <module>protocol</module>
     <module>replication</module>
     <module>api</module>
@@ -26,17 +27,25 @@
     <module>cli</module>
     <module>fault-tests</module>
     <module>benchmarks</module>
+    <module>test-pool</module>
   </modules>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <archive.skip>false</archive.skip>
+    <!-- The archive keeps RocksDB's native libraries for Linux with glibc on x86-64 and AArch64. "none" keeps all, which adds 49 MiB. -->
+    <archive.omittedLibraries>%regex[librocksdbjni-(?!linux64.so|linux-aarch64.so).*]</archive.omittedLibraries>
+    <!-- The version that SOFAJRaft requires. -->
+    <rocksdb.version>8.8.1</rocksdb.version>
     <build.directoryName>target</build.directoryName>
-    <!-- Three test JVMs per 16 cores, and at least one. -->
+    <!-- Without the pool: three test JVMs per 16 cores, and at least one. -->
     <test.forkCount>0.1875C</test.forkCount>
-    <!-- Test JVMs end too soon to repay the CPU time of the optimizing compiler. See journal/first-use-audit.md. -->
-    <argLine>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m</argLine>
+    <!-- Test JVMs end too soon to repay the CPU time of the optimizing compiler. See journal/first-use-audit.md.
+         They also get a small young generation, because the first access to a page is slow in many virtual machines. -->
+    <argLine>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:+UseSerialGC -Xms128m -Xmn96m</argLine>
+    <!-- The nodes that integration tests start do without that compiler too. -->
+    <test.nodeOptions>-XX:TieredStopAtLevel=1</test.nodeOptions>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
@@ -44,6 +53,11 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>org.rocksdb</groupId>
+        <artifactId>rocksdbjni</artifactId>
+        <version>${rocksdb.version}</version>
+      </dependency>
       <dependency>
         <groupId>io.grpc</groupId>
         <artifactId>grpc-bom</artifactId>
@@ -114,6 +128,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
@@ -166,6 +185,8 @@
           <failOnWarning>true</failOnWarning>
           <compilerArgs>
             <arg>-parameters</arg>
+            <!-- By default each concatenation generates classes on first use, which slows client commands and watchdogs. -->
+            <arg>-XDstringConcat=inline</arg>
             <arg>-XDcompilePolicy=simple</arg>
             <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
             <arg>--should-stop=ifError=FLOW</arg>
@@ -218,6 +239,9 @@
         <version>3.6.1</version>
         <configuration>
           <forkCount>${test.forkCount}</forkCount>
+          <environmentVariables>
+            <MERGEQ_JAVA_OPTS>${test.nodeOptions}</MERGEQ_JAVA_OPTS>
+          </environmentVariables>
           <systemPropertyVariables>
             <!-- A failed test keeps the logs of its nodes. -->
             <junit.jupiter.tempdir.cleanup.mode.default>on_success</junit.jupiter.tempdir.cleanup.mode.default>
@@ -255,6 +279,76 @@
   </build>
 
   <profiles>
+    <!-- A full `verify` without -D options leaves all tests to the module test-pool. See journal/test-pool.md. -->
+    <profile>
+      <id>test-pool</id>
+      <activation>
+        <activeByDefault>true</activeByDefault>
+      </activation>
+      <properties>
+        <test.invocation>${session.goals} ${session.userProperties} ${session.projects}</test.invocation>
+        <test.poolInvocation>\[.*\b(verify|install)\b.*\] \{\} .*:mergeq-test-pool:.*</test.poolInvocation>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>build-helper-maven-plugin</artifactId>
+            <version>3.9.1</version>
+            <executions>
+              <execution>
+                <id>select-test-runner</id>
+                <phase>process-test-classes</phase>
+                <goals>
+                  <goal>regex-properties</goal>
+                </goals>
+                <configuration>
+                  <!-- Without a match, a property gets the whole value, which Maven reads as false. -->
+                  <regexPropertySettings>
+                    <setting>
+                      <name>skipTests</name>
+                      <value>${test.invocation}</value>
+                      <regex>${test.poolInvocation}</regex>
+                      <replacement>true</replacement>
+                      <failIfNoMatch>false</failIfNoMatch>
+                    </setting>
+                    <setting>
+                      <name>skipITs</name>
+                      <value>${test.invocation}</value>
+                      <regex>${test.poolInvocation}</regex>
+                      <replacement>true</replacement>
+                      <failIfNoMatch>false</failIfNoMatch>
+                    </setting>
+                    <setting>
+                      <name>exec.skip</name>
+                      <value>${test.invocation}</value>
+                      <regex>^(?!${test.poolInvocation}).*</regex>
+                      <replacement>true</replacement>
+                      <failIfNoMatch>false</failIfNoMatch>
+                    </setting>
+                  </regexPropertySettings>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>write-test-classpath</id>
+                <phase>pre-integration-test</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/test-classpath</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Used by ./mergeq: no tests and no lint. Its own output directory keeps unchecked classes out of other builds. -->
     <profile>
       <id>quick</id>

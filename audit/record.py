@@ -39,10 +39,6 @@ class Record:
     link_faults: list[Json] = field(default_factory=list)
     # node, start and end of each interval that begins after that node's upgrade or rotation step, until the next.
     upgrade_stages: list[Json] = field(default_factory=list)
-    # The release that the cluster ran first, if it was upgraded.
-    previous_release: str = ""
-    # The time at which each node's previous version had stopped, by name.
-    upgrade_times: dict[str, float] = field(default_factory=dict)
     # node, cause ("removed" or "downgraded") and exit_status (None if it kept running) of each node that must exit.
     required_exits: list[Json] = field(default_factory=list)
     # node, disk, time and is_ready of each restart beside a dead coordinator.

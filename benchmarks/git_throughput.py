@@ -2,7 +2,8 @@
 """Submits branches at a steady rate to a local cluster on a large repository, and waits until all have landed.
 
 Each branch is created shortly before its submission, on the mainline's tip. A few targets get most edits. The workers get
-their own cores. The exit status is 1 if a p99 exceeds its goal. A change that does not land, or a wrong file, is an error.
+their own cores. Creating and deleting the checkouts takes minutes on a disk, but little with TMPDIR=/dev/shm.
+The exit status is 1 if a p99 exceeds its goal. A change that does not land, or a wrong file, is an error.
 """
 
 import argparse
@@ -17,14 +18,22 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from landing import MERGEQ, create_remote, format_commit, run_command, wait_until
+from landing import (
+    MERGEQ,
+    create_remote,
+    delete_directory,
+    format_commit,
+    print_progress,
+    run_command,
+    wait_until,
+)
 from submission import TARGET_COUNT, create_branches, send_request
 
 SUBMISSION_GOAL_MS = 1000
 PUSH_GOAL_MS = 3000
-BUDGET = 16
 BRANCH_LEAD_TIME_S = 2
 SAMPLE_COUNT = 10
+WARM_UP_CONCURRENCY = 6
 
 
 class Load:
@@ -33,6 +42,7 @@ class Load:
     def __init__(self, remote: Path, cluster: Path, seed: int) -> None:
         config = (cluster / "client.yaml").read_text()
         self.remote = remote
+        self.first_commit = run_command("git", "-C", remote, "rev-parse", "main").strip()
         self.urls = re.findall(r"http://[\w.:]+", config)
         self.token = re.findall(r"token: (\S+)", config)[0]
         self.seed = seed
@@ -57,7 +67,12 @@ class Load:
         return (time.monotonic() - due_at) * 1000
 
     def wait_for_verdicts(self) -> None:
-        wait_until(lambda: self.read_resource("queue")["pending_count"] == 0, 0.5)
+        def is_queue_empty() -> bool:
+            pending_count = self.read_resource("queue")["pending_count"]
+            print_progress(f"{pending_count} pending")
+            return pending_count == 0
+
+        wait_until(is_queue_empty, 2)
 
     def compute_push_delays(self, change_count: int) -> list[float]:
         """Returns the milliseconds from the last pass that each change needed, its own or a dependency's, to its verdict."""
@@ -93,13 +108,16 @@ def report_latencies(name: str, latencies_ms: list[float], goal_ms: int) -> bool
     return p99_ms <= goal_ms
 
 
+def warm_up_cluster(load: Load, budget: int) -> None:
+    """Makes every node clone the repository, and every slot check it out."""
+    with ThreadPoolExecutor(WARM_UP_CONCURRENCY) as pool:
+        list(pool.map(lambda index: load.submit_branch(index, 0), range(-3 * budget, 0)))
+    load.wait_for_verdicts()
+
+
 def run_load(load: Load, cluster: Path, rate: float, duration_s: float) -> bool:
-    first_commit = run_command("git", "-C", load.remote, "rev-parse", "main").strip()
     change_count = round(rate * duration_s)
     with ThreadPoolExecutor(256) as pool:
-        # These untimed changes make every node clone the repository, and every slot check it out.
-        list(pool.map(lambda index: load.submit_branch(index, 0), range(-3 * BUDGET, 0)))
-        load.wait_for_verdicts()
         started_at = time.monotonic() + BRANCH_LEAD_TIME_S
         latencies_ms = pool.map(lambda index: load.submit_branch(index, started_at + index / rate), range(change_count))
         for _ in range(SAMPLE_COUNT):
@@ -109,7 +127,7 @@ def run_load(load: Load, cluster: Path, rate: float, duration_s: float) -> bool:
     submission_meets_goal = report_latencies("submission", list(latencies_ms), SUBMISSION_GOAL_MS)
     load.wait_for_verdicts()
     print(f"{change_count} changes were final after {time.monotonic() - started_at:.0f} s")
-    paths = run_command("git", "-C", load.remote, "diff-tree", "-r", "--name-only", first_commit, "main").split()
+    paths = run_command("git", "-C", load.remote, "diff-tree", "-r", "--name-only", load.first_commit, "main").split()
     if set(paths) != load.expected_paths:
         raise AssertionError(f"the mainline differs in {set(paths) ^ load.expected_paths}")
     return report_latencies("pass to push", load.compute_push_delays(change_count), PUSH_GOAL_MS) and submission_meets_goal
@@ -121,24 +139,34 @@ def main() -> int:
     parser.add_argument("--changes-per-hour", type=float, default=12_000)
     parser.add_argument("--duration-s", type=float, default=600)
     parser.add_argument("--coordinator-cores", type=int, default=8, help="shared by the three coordinators")
+    parser.add_argument("--budget", type=int, default=16, help="each slot has its own checkout")
     parser.add_argument("--seed", type=int, default=1)
     options, cluster_options = parser.parse_known_args()
     if options.coordinator_cores >= len(os.sched_getaffinity(0)):
         parser.error("--coordinator-cores must leave at least one core for the workers")
-    with tempfile.TemporaryDirectory(prefix="mergeq-git-throughput-") as directory:
-        remote, cluster = Path(directory, "remote.git"), Path(directory, "cluster")
+    sys.stdout.reconfigure(line_buffering=True)
+    directory = Path(tempfile.mkdtemp(prefix="mergeq-git-throughput-"))
+    remote, cluster = directory / "remote.git", directory / "cluster"
+    try:
+        print_progress(f"creating a repository of {options.files} files, and starting the cluster in {cluster}")
         create_remote(remote, options.files, TARGET_COUNT)
         create_branches(remote, 0, options.seed)
-        try:
-            run_command(
-                MERGEQ, "cluster", "up", "--data-dir", cluster, "--repository", remote, "--build-command=true",
-                "--workers=3", f"--budget={BUDGET}", *cluster_options,
-            )
-            separate_cores(cluster, options.coordinator_cores)
-            load = Load(remote, cluster, options.seed)
-            return int(not run_load(load, cluster, options.changes_per_hour / 3600, options.duration_s))
-        finally:
-            run_command(MERGEQ, "cluster", "down", "--data-dir", cluster)
+        run_command(
+            MERGEQ, "cluster", "up", "--data-dir", cluster, "--repository", remote, "--build-command=true",
+            "--workers=3", f"--budget={options.budget}", *cluster_options,
+        )
+        separate_cores(cluster, options.coordinator_cores)
+        load = Load(remote, cluster, options.seed)
+        print_progress(f"warm-up: {options.budget} slots check out {options.budget * options.files} files")
+        warm_up_cluster(load, options.budget)
+        return int(not run_load(load, cluster, options.changes_per_hour / 3600, options.duration_s))
+    except Exception as error:
+        # The interpreter prints it only after the slow deletion.
+        print_progress(f"failed: {error!r}")
+        raise
+    finally:
+        run_command(MERGEQ, "cluster", "down", "--data-dir", cluster)
+        delete_directory(directory)
 
 
 if __name__ == "__main__":

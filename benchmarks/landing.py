@@ -20,6 +20,11 @@ MERGEQ = Path(__file__).resolve().parent.parent / "mergeq"
 GOAL_S = 10
 TIMEOUT_S = 1800
 FILES_PER_DIRECTORY = 50
+STARTED_AT = time.monotonic()
+
+
+def print_progress(message: str) -> None:
+    print(f"[{time.monotonic() - STARTED_AT:4.0f} s] {message}", file=sys.stderr, flush=True)
 
 
 def run_command(*command: object, input_text: str = "") -> str:
@@ -37,6 +42,13 @@ def wait_until(condition: Callable[[], bool], interval_s: float) -> None:
         if time.monotonic() > deadline:
             raise TimeoutError(f"the condition did not hold within {TIMEOUT_S} s")
         time.sleep(interval_s)
+
+
+def delete_directory(directory: Path) -> None:
+    """Deletes the trees of a cluster in parallel. shutil.rmtree needs minutes for the checkouts of a large repository."""
+    print_progress(f"deleting {directory}")
+    script = 'find "$0" -mindepth 6 -maxdepth 6 -print0 | xargs -0r -n 20 -P "$1" rm -rf; rm -rf "$0"'
+    run_command("sh", "-c", script, directory, len(os.sched_getaffinity(0)))
 
 
 def format_commit(branch: str, parent: str, files: dict[str, str]) -> str:

@@ -20,6 +20,7 @@ IRREGULAR_PROFILES = (
 ).split()
 POLICIES = ["oracle", "adaptive", "best-first", "single-path", "no-speculation"]
 PLOT_COLORS = {"best-first": "#c2410c", "adaptive": "#1d4ed8", "oracle": "#6b7280"}
+GROUP_COLORS = {"groups-in-queue": "#15803d", "batch": "#c2410c"}
 RATES = [300, 600, 900, 1200, 1500, 1800]
 BUDGETS = [500, 600, 800, 1000, 1200, 1600]
 
@@ -72,8 +73,8 @@ def write_plot(path: Path, x_label: str, series: Series) -> None:
         return round(290 - 125 * math.log10(minutes / 20), 1)
 
     elements = [
-        '<svg xmlns="http://www.w3.org/2000/svg" width="640" height="340" font-family="sans-serif" font-size="13">',
-        '<rect width="640" height="340" fill="white"/>',
+        '<svg xmlns="http://www.w3.org/2000/svg" width="680" height="340" font-family="sans-serif" font-size="13">',
+        '<rect width="680" height="340" fill="white"/>',
         '<text x="20" y="20" font-weight="bold">p99 submit-to-land latency (minutes)</text>',
         f'<text x="305" y="332" text-anchor="middle">{x_label}</text>',
     ]
@@ -82,7 +83,7 @@ def write_plot(path: Path, x_label: str, series: Series) -> None:
         elements.append(f'<text x="52" y="{scale_y(minutes) + 4}" text-anchor="end">{minutes:,}</text>')
     elements += [f'<text x="{scale_x(x)}" y="310" text-anchor="middle">{x:,}</text>' for x in x_values]
     for policy, points in series.items():
-        color = PLOT_COLORS[policy]
+        color = (PLOT_COLORS | GROUP_COLORS)[policy]
         coordinates = " ".join(f"{scale_x(x)},{scale_y(y)}" for x, y in points)
         elements.append(f'<polyline points="{coordinates}" fill="none" stroke="{color}" stroke-width="2"/>')
         elements.append(f'<text x="556" y="{scale_y(points[-1][1]) + 4}" fill="{color}">{policy}</text>')

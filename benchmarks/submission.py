@@ -20,9 +20,17 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from landing import MERGEQ, create_remote, format_commit, run_command, wait_until
+from landing import (
+    MERGEQ,
+    create_remote,
+    format_commit,
+    print_progress,
+    run_command,
+    wait_until,
+)
 
 GOAL_MS = 1000
+REQUEST_TIMEOUT_S = 300
 TARGET_COUNT = 2000
 DEPENDENTS_PER_TARGET = 8
 
@@ -56,14 +64,18 @@ def create_branches(remote: Path, count: int, seed: int) -> list[set[str]]:
 def send_request(url: str, token: str, body: object = None) -> Any:
     data = None if body is None else json.dumps(body).encode()
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    deadline = time.monotonic() + REQUEST_TIMEOUT_S
     while True:
         try:
             with opener.open(urllib.request.Request(url, data, {"Authorization": f"Bearer {token}"})) as response:
                 return json.load(response)
         except urllib.error.HTTPError as error:
             failure = json.load(error)
-            if failure["code"] != "in_progress":
+            if failure["code"] not in ("in_progress", "unavailable") or time.monotonic() > deadline:
                 raise RuntimeError(failure) from error
+            if failure["code"] == "unavailable":
+                print_progress(f"repeating a request: {failure['message']}")
+                time.sleep(1)
 
 
 def measure_submissions(client_config: str, expected_targets: list[set[str]], rate: float) -> list[float]:

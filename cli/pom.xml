@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.mergeq</groupId>
     <artifactId>mergeq-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>mergeq-cli</artifactId>
   <description>The mergeq command and the local cluster launcher</description>
@@ -26,6 +26,11 @@
     <dependency>
       <groupId>io.mergeq</groupId>
       <artifactId>mergeq-coordinator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-test-reports</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -116,6 +121,22 @@
               <finalName>mergeq</finalName>
               <appendAssemblyId>false</appendAssemblyId>
               <attach>false</attach>
+            </configuration>
+          </execution>
+          <execution>
+            <id>rocksdb</id>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <descriptors>
+                <descriptor>src/main/assembly/rocksdb.xml</descriptor>
+              </descriptors>
+              <finalName>rocksdbjni-${rocksdb.version}</finalName>
+              <appendAssemblyId>false</appendAssemblyId>
+              <attach>false</attach>
+              <skipAssembly>${archive.skip}</skipAssembly>
             </configuration>
           </execution>
           <execution>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.mergeq</groupId>
     <artifactId>mergeq-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>mergeq-config</artifactId>
   <description>Configuration files, credentials and TLS material</description>
@@ -24,6 +24,10 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
     </dependency>
   </dependencies>
 </project>

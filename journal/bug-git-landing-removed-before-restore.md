@@ -15,7 +15,8 @@ it fetches that commit and records what the mainline lacks of it. A submission t
 | Fail every restored change if the tip is pruned | Not built. The restore's next step submits them again |
 
 **What remains.** If the remote has pruned the removed commits by then, or the fence is one of release 0.4 or of an operator, nothing tells which changes had landed.
+A restored change is therefore [held until somebody confirms it](bug-k19-restore-forgets-cancellations.md).
 
 **Cost.** Under rules version 4, an intent's id starts with `m`, and its fence has one more line. One fetch of the mainline per restore or recovery.
 
-**Tests.** `RestoredQueueTest.refusesBranchOfLandingThatWasRemovedWhileNoClusterRan` and `failsRestoredChangeWhoseLandingWasRemovedWhileNoClusterRan`, whose second case is expected to fail.
+**Tests.** `RestoredQueueTest.refusesBranchOfLandingThatWasRemovedWhileNoClusterRan`, `failsRestoredChangeWhoseLandingWasRemovedWhileNoClusterRan` and `holdsRestoredChangeWhoseRemovedLandingWasPruned`.

@@ -29,7 +29,7 @@ next submission, and `status` names it. A new leader starts the search again.
 
 ## Cost
 A freeze by a `reference-transaction` hook requeues the first change after 15 s, and further ones after 1, 4, 16 and 64 more minutes. Each requeue repeats the dependents' builds, and
-lets the later of two conflicting changes win. Other freezes keep the order.
+until rules version 5 it [let the later of two conflicting changes win](order-of-acceptance.md). Other freezes keep the order.
 While a change is isolated, each landing is preceded by one retry and its probes. Independent changes may land in another order after a freeze.
 A change that a hook declines along with both generated probes now waits for another pending change, even if the hook's messages differ.
 

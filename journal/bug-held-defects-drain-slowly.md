@@ -1,9 +1,9 @@
-# The defective changes of a long backlog fail slowly (open)
+# The defective changes of a long backlog failed slowly
 
 Found by a model, with `fault-tests/run random` on `abbdee61`, seed 1. After 30 minutes of faults, 6,534 changes were pending. The scenario allows 1,700 s to drain them, and ended with 1 still pending, so its records were not verified.
 The last 120 changes all failed, in 748 s, with about 60 of 800 slots in use at first, and under 10 at the end.
 
-**Cause.** These changes need one more build each, and it is funded only after the changes ahead are final. Conflicting ones thus fail one build duration apart.
+**Cause, in release 0.5.** These changes need one more build each, and it is funded only after the changes ahead are final. Conflicting ones thus fail one build duration apart.
 
 - Each of the 120 had been held, but was back in the queue before those 748 s. The holds only gathered the defective changes at its end.
 - 93 had already failed twice or more. Once their dependencies were final, the failure was deferred, and a confirming build of about a minute began. 24 others failed with a later round of ordinary builds or with the evidence that they had, and 3 failed with their parents.
@@ -28,7 +28,22 @@ The other 22 had that evidence, and what they lacked was not traced.
 
 So release 0.4 has the fault too. Why its run of `random` drained in 13 minutes is not known, because its records were not compared.
 
-**Why it is open.** More samples would cover at most the 43, and enlarge every snapshot. Two other fixes were not tried, because they change the evidence on which a valid change can fail, and no time remained to run the scenario again:
-to store with each failure whether the farm was working, or to fund the confirming build while the change still has dependencies. The latter must also keep its check, which newer checks displaced within about 40 s in this run.
+**Fix.** The policy and the verdict now [share one account](verdicts-on-the-leader.md) of the missing evidence, so the confirming build is funded while the change still has dependencies.
+The leader keeps the passes around a failure while the change is pending, and has the queue retain its check.
 
-**Tests.** `BacklogFailureTest` has the six changes, and is expected to fail, as is the scenario.
+A model of the scenario is five hours of `peak` at 2,800 changes an hour, plus an independent change of 10 s every 13 s, on one worker and without faults. About 8,000 changes are pending when the load ends.
+The table has the simulated minutes for seeds 1 and 2, and the cases of `BacklogFailureTest` that fail.
+
+| Variant | From the end of the load to the last verdict | From the last landing to the last failure | Failing cases |
+| --- | --- | --- | --- |
+| Release 0.5 | 413, 502 | 88, 102 | |
+| The fix | 308, 350 | 21, 38 | None |
+| Without the forecast | 381, 491 | 73, 126 | Displaced checks and a restart |
+| Without retained checks | 307, 350 | 22, 38 | Displaced checks and a restart |
+| With 512 samples of passes | 308, 350 | 21, 38 | None |
+| Without all three | | | All three |
+
+The forecast gives nearly all of the gain. Retained checks matter once a restart has lost the passes. The longer history of passes only saves builds.
+
+**Tests.** `BacklogFailureTest` has a chain of twelve, also with displaced checks and a restarted leader. `FailureAssessorTest` compares the forecast with the verdict.
+With the fix, `fault-tests/run random` passed its one run, seed 1 on 8 cores, with unchanged limits: 5,769 pending changes drained in about 900 of the 1,700 s allowed.

@@ -18,3 +18,5 @@ No fix exists: [two logs of release 0.3](rules-version.md#the-one-exception-unde
 Expected failure: `StateVerificationTest.landingEvaluatesAHeadWhoseProbeWasRefutedEarlier`. It sets the stale deferral directly. The same steps on the classes of fa504c3 end that deferral.
 
 **Cost.** One entry per start, and a restarted coordinator is ready one commit later. If it differs from its only live peer, it serves nothing until a third decides.
+
+**Release 0.6** answers nothing below rules version 4, so every start compares a digest that follows all entries of earlier releases. The detection of the ambiguous landing is gone.

@@ -17,12 +17,12 @@ A coordinator now also writes its start marker beside its configuration file, wh
 
 `log-end` was synced once a second, so damage to later entries passed for a torn write after a power cut. It is now synced before each acknowledgement. That costs a second sync per batch, 0.2 ms at the median on the test machine. No test cuts the power.
 
-## A read-only configuration directory (open)
+## A read-only configuration directory
 
 The shipped systemd unit made that directory read-only, so the default deployment needed a manual step. The unit now has `ReadWritePaths` for it. It was not run under systemd.
 The cost is that the coordinator can write its own configuration, whose secrets it could already read.
 
-What remains has no fix. If everything that the coordinators could write is gone, their inputs equal those of a first start, which must succeed.
+The coordinators alone cannot fix what remains. If everything that the coordinators could write is gone, their inputs equal those of a first start, which must succeed.
 
 | Option | Why not |
 | --- | --- |
@@ -31,3 +31,23 @@ What remains has no fix. If everything that the coordinators could write is gone
 | The fence in the repository | It exists only after a landing, and an unreachable remote would block every new cluster |
 
 Expected failure: `CoordinatorNodeTest.detectsTheLossOfItsDataDirectoryBesideAReadOnlyConfiguration`.
+
+## The position in the fence
+
+The table's last row was wrong to demand that the fence decide every start. It need only refuse when it can be read. A fence of this lineage and epoch whose position
+is above the log's, or one of a later epoch, was written from entries that the cluster has lost. That also covers a majority of old disks, which nothing detected.
+
+- The lander checks before its first step, so that an empty cluster records nothing, and again with each fence that it reads.
+- Each coordinator checks after its start, and refuses the routes of changes and events. The other routes stay, so that `status` names the cause and `backup` works.
+  The first requests wait up to 3 s for that check. Refusing until it has passed would stop the API whenever a coordinator restarts during an outage of the remote.
+- The position counts only the entries that call for a fence. An old cluster could catch up with a Raft index just by running.
+- The remedy is `backup` and `restore`, which already start an epoch, skip the ids, hold the changes and take the fence. A command that accepts the loss would repeat all that.
+- Landings and direct pushes alone would miss a lost cancellation in a quiet or paused queue, after which that change lands. `FenceRefresher` requests a fence if a request has not been
+  followed by one for 15 to 30 s. A push for each request would make it exact only if the answer waited for the push, and `cancel` must not depend on the remote.
+  It compares the log with the fence before each request, or an old log could raise its own position to the fence's. One comparison at the start was not enough:
+  a copy that had started beside the cluster caught up after one request, and landed a change that the cluster had cancelled.
+- A claim over another lineage drops that lineage's position, which would make the new cluster look old.
+
+**Tests.** `FenceGuardTest.clusterWithOldDisksLandsNothingUntilItIsRestored`, `FencedNodeTest.clusterWithEmptyDisksRefusesRequestsAboutChanges`.
+
+**What remains.** A cluster without a repository has no fence, which the expected failure above shows. Nothing shows the loss of only the requests that followed the latest fence.

@@ -7,7 +7,7 @@ A model found it as a tester, against a mock of GitHub. The manual said to chang
 **Fix.** A pull request stays open, with its branch and status, while the default branch that the host reports lacks a commit of the remote's mainline. The manual now says to remove `code_host` and the launcher.
 URLs cannot be compared instead, because SSH and aliases give one repository many.
 
-A test cluster that keeps `code_host` against the manual still reports its progress and its failures on the real pull requests. Until it lands, no commit tells the copy from the original.
+A test cluster that kept `code_host` still reported its progress and its failures on the real pull requests, until [a gate](bug-ops-test-restore-writes-pull-requests.md) stopped that.
 
 **Tests.** `ReconcilerTest.landingOnACopyOfTheRepositoryLeavesThePullRequestAndItsBranch`. `GiteaClientIT.tipOfTheBaseIsCurrentEvenIfGiteaMissesThePush` checks what the fix assumes of Gitea.
 

@@ -16,4 +16,7 @@ that head again. A head that fails without the commits that the old leader would
 
 **Cost.** The old guess stays in the worker for as long as upgrades from 0.3 and 0.4 are supported.
 
-**Test.** `LegacyRestorerTest`.
+**Release 0.6** [upgrades these releases offline](upgrade-from-0.5-only.md), so the restorer is gone. A worker gives up a build whose request has those fields, which
+release 0.4 does not count against the change. A stored marked pass is still built again.
+
+**Test.** `CheckoutContentTest.buildsThePayloadOfARelease05LeaderAndRefusesThatOfAnEarlierOne`.

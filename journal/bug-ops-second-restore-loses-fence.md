@@ -6,5 +6,5 @@ Found by a model, as tester. `restore` took the epoch from its machine's clock. 
 
 **Test.** `DamagedStorageTest.peersCopyTheInitialSnapshotOfOneMember`. No cost.
 
-**What remains.** If a coordinator's clock is ahead at that start or at a recovery, the restore of an *earlier* backup within the difference is refused, with the remedy.
+If a coordinator's clock was ahead at that start or at a recovery, the restore of an *earlier* backup within the difference was refused. `restore` now [reads the fence's epoch](bug-ops-K20-two-landers.md#the-restore-takes-the-fence).
 Letting every new epoch take the fence would avoid that, but a surviving cluster that had not reached the remote could then take it from its successor, and land a cancelled change.

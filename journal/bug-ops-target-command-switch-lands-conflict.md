@@ -19,7 +19,7 @@ leave one of its paths without an owner, it analyzes that member's commit, and w
 | Analyze every commit | Not built. It runs the target command once per change instead of once per push |
 
 ## Cost
-With a target command, each push waits for one run of it, and if that fails, its members get all targets. A widened change moves to the end of the queue, so the later of two conflicting changes can win.
+With a target command, each push waits for one run of it, and if that fails, its members get all targets. Until [rules version 5](order-of-acceptance.md) a widened change moved to the end of the queue, so the later of two conflicting changes could win.
 The tester's script expected the earlier one to win. No promise orders two changes that shared no target at their acceptance, and the later one may land before the lander
 examines the earlier one, so that expectation was dropped: exactly one of them lands, and the mainline builds. A second reader, a model, agreed.
 

@@ -17,4 +17,4 @@ product. They found two gaps in the simulation's own checks, which did not know 
 still undecided. While reading the lander for this work I found that its minimum push interval would have stopped landing after a
 backward step of the wall clock; that was fixed before the first run.
 
-Merge conflicts, rewrites and a broken mainline are left to the tests on real git.
+Rollbacks and mirrors that lag were [added later](remote-rollback.md#simulation). Merge conflicts, force-pushes and a broken mainline are left to the tests on real git.

@@ -20,7 +20,8 @@ The code is in `io.mergeq.git.history`. A model in Python tested the rules first
    parser. For a commit of an earlier release the list comes from the history store. Without that, `LandedCommits` searches the
    branch for commits whose merge onto the landing's parent gives its tree, and refuses the branch if only the author and time match.
 2. **A revert is exact** (`RevertFinder`). It descends from the landing, names it or modifies the same paths, and has the tree of
-   `git revert`. It does not count if it is itself reverted, or is a landing of the branch's own commits.
+   `git revert`. It does not count if it is itself reverted, or is a landing of the branch's own commits. Any other revert is
+   [found by its content](lost-edits.md), which release 0.5 did not do.
 3. **The base is fixed at submission** (`BaseCalculator`). It is the merge of all other commits, in which a landing counts as a
    descendant of its sources. Builds and landings do one merge with it, and restore nothing.
    A commit is no own commit if the branch merged its landing before the revert, or if it lies below another change and no change
@@ -102,7 +103,7 @@ correctly and refused no branch, and a rolling upgrade with stacks pending lande
 
 ## Undecidable
 
-- A partial revert that does not name the landing is an edit. Deleting a landing's only file is a revert.
+- Deleting a landing's only file is a revert.
 - As in git, one edit in two different commits can apply twice. That includes a child of a parent that was amended before it landed.
 - A new commit that applies a reverted change again in other files, with another author time, looks unrelated. A child of the old
   commits lands those too.

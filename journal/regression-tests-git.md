@@ -58,7 +58,7 @@ adapted to its constructors. Otherwise the named edit was made in a copy of toda
 | `git-stack-child-fails-after-force-push` | `RevertedContentTest.holdsChildThatIsSubmittedWhileItsParentConflictsWithForcePush` | The hold is ignored | It is final at once |
 | `git-joint-dependency-lands-unbuilt` | `CurrentGraphTest.rebuildsAChangeThatGainsADependencyOnlyAfterAnother` | New inputs are ignored | It lands |
 | `git-imported-history-lands-again` | `OwnDiffTest.recognizesLandedCommitsOfImportedHistory` | Roots are ignored | All 3 cases fail |
-| `ops-rolling-upgrade-lands-untested-tree` | `LegacyRestorerTest` | No restorer | Both cases with a restoration fail |
+| `ops-rolling-upgrade-lands-untested-tree` | `LegacyRestorerTest`, removed with the restorer in release 0.6 | No restorer | Both cases with a restoration fail |
 | [Two leads](leads-git.md) | `RevertedContentTest.buildsChangeAgainIfOnePushAddsAndRevertsItsFirstCommit`, `LineChangesTest` | Moved commits and object ids are ignored | It lands on its old build; a binary edit is a candidate |
 
 ## The property test

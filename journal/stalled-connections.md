@@ -33,7 +33,7 @@ The first version compared all of `/proc/PID/io`, and found no HTTPS stall with 
 A server without keepalives, or a proxy that buffers them, cannot be told from a dead one. With a fixed timeout, a slow hook there
 would fail every push for ever. So the timeout is 20 s or twice the longest idle time of the previous command of the same kind.
 That one rule doubles it after a stall, keeps it high for a slow server, and resets it after a fast command. One value for all
-commands would be reset by the fetch that precedes each push.
+commands would be reset by the fetch that precedes each push. A push also [remembers its subjects](bug-git-slow-hook-never-lands.md).
 
 ## Results
 
@@ -53,3 +53,9 @@ open. The times are those of the next `submit --wait`, one run each, on 6 cores 
 - After a long period in which every new connection is silent, the last attempt can wait about as long again, up to its total timeout.
 - A slow HTTP upload is invisible while curl sends a buffer. It may be ended, and then gets twice the time.
 - A shared SSH connection (`ControlMaster`) outlives the command, so only `ServerAliveInterval` ends a dead one.
+
+## Slow samples
+
+`learnsToWaitForServerThatSendsNoKeepalives` failed once beside 23 other test classes: a push outlasted a hook of 6 s, although its idle timeout was 4 s.
+The monitor counts intervals of 500 ms, and the time of a sample, which reads every process and the TCP tables, came on top of each. That time is now part of the interval,
+up to half of it. The failure was not reproduced, so this cause is inferred.

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.mergeq</groupId>
     <artifactId>mergeq-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>mergeq-planner</artifactId>
   <description>Outcome model, lazy path enumeration and budget allocation</description>
@@ -20,6 +20,13 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
       <version>8.5.18</version>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-core</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.mergeq</groupId>
     <artifactId>mergeq-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>mergeq-protocol</artifactId>
   <description>Protobuf schemas of the stored formats and the worker stream, and their codecs</description>
@@ -23,6 +23,13 @@
     <dependency>
       <groupId>io.grpc</groupId>
       <artifactId>grpc-protobuf</artifactId>
+      <exclusions>
+        <!-- Only StatusProto needs these 3 MiB. -->
+        <exclusion>
+          <groupId>com.google.api.grpc</groupId>
+          <artifactId>proto-google-common-protos</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.grpc</groupId>

@@ -14,7 +14,10 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from xml.etree import ElementTree
 
+from graph_inputs import Inputs, list_listed_directories
+from maven_inputs import find_maven_inputs
 from maven_paths import PROPERTY, expand_values, find_named_modules
+from maven_results import MavenResults
 from maven_tree import Tree, read_trees
 from recipe import (
     Target,
@@ -23,7 +26,7 @@ from recipe import (
     is_in_submodule,
     list_file_locations,
     list_own_paths,
-    report_failed_target,
+    report_error_locations,
     run_recipe,
     run_tool,
 )
@@ -37,6 +40,9 @@ COORDINATES = re.compile(r"[\w.${}-]+:([\w.${}-]+)(:[\w.${}-]*)*")
 HTML_ENTITY = re.compile(rb"&(?!(amp|lt|gt|quot|apos);)\w+;")
 MANAGED_DEPENDENCIES = ".//{*}dependencyManagement/{*}dependencies/{*}dependency"
 ANY_ID = "${any}"
+# With these, JaCoCo reads the coverage of other modules' tests.
+COMBINED_COVERAGE_GOALS = {"report-aggregate", "merge"}
+CORE_EXTENSIONS_FILE = Path(".mvn/extensions.xml")
 
 
 @dataclass
@@ -61,8 +67,12 @@ def get_text(element: ElementTree.Element, path: str = ".") -> str:
     return element.findtext(path, "").strip()
 
 
+def resolve_path(pom_file: Path, text: str) -> Path:
+    return Path(os.path.normpath(pom_file.parent / OWN_DIRECTORY.sub(".", text).replace("\\", "/")))
+
+
 def resolve_pom(pom_file: Path, text: str) -> Path:
-    path = Path(os.path.normpath(pom_file.parent / OWN_DIRECTORY.sub(".", text).replace("\\", "/")))
+    path = resolve_path(pom_file, text)
     return path if path.is_file() else path / "pom.xml"
 
 
@@ -258,11 +268,35 @@ def read_targets(arguments: list[str]) -> list[Target]:
     return [Target(name, list_own_paths(Path(name), directories), sorted(list_dependencies(name))) for name in sorted(read_modules())]
 
 
+def find_inputs() -> Inputs | None:
+    """Follows `read_targets`. It returns None after a failure of Maven, which may be temporary."""
+    modules = read_modules().values()
+    pom_files = {path for pom_file in list_pom_files() for path in list_lineage(pom_file)}
+    projects = [read_pom(path) for path in [*pom_files, CORE_EXTENSIONS_FILE] if path.is_file()]
+    inputs = find_maven_inputs(projects, any(module.has_remote_parent for module in modules))
+    if inputs is None or any(ANY_ID in module.referenced_ids for module in modules):
+        return None
+    # A module or a parent can be a file of any name, which may not exist yet, or have another artifact id.
+    tags = ("module", "subproject", "relativePath")
+    named_paths = {resolve_path(path, get_text(element)) for path in pom_files for tag in tags for element in read_pom(path).iterfind(f".//{{*}}{tag}")}
+    inputs.contents |= {str(path) for path in pom_files | named_paths if not path.is_dir()}
+    inputs.names |= list_listed_directories(set(map(Path, read_modules())))
+    return inputs
+
+
 def list_error_locations(line: str) -> list[str]:
     """Returns the source lines that an error of javac or Surefire names, and the files of the classes that it mentions."""
     classes = QUALIFIED_CLASS.findall(line) + MISSING_CLASS.findall(line)
     test_frames = [f"{name}.java:{number}" for name, number in TEST_FRAME.findall(line)]
     return list_file_locations(line) + test_frames + [name.replace(".", "/") + ".java" for name in classes]
+
+
+def list_untested_modules(names: list[str]) -> set[str]:
+    """Returns the modules whose tests a build of `names` does not need. Those of an aggregator can check the modules below it."""
+    goals = {get_text(goal) for path in list_pom_files() for goal in read_pom(path).iterfind(".//{*}goal")}
+    if goals & COMBINED_COVERAGE_GOALS:
+        return set()
+    return {name for name in read_modules() if not any(Path(other).is_relative_to(name) for other in names)}
 
 
 def build_targets(names: list[str] | None, arguments: list[str]) -> int:
@@ -277,25 +311,37 @@ def build_targets(names: list[str] | None, arguments: list[str]) -> int:
         if len(required := find_reachable([*names, *aggregators], list_dependencies)) < len(read_modules()):
             pom_files = sorted(str(path) for name in required for path in read_modules()[name].pom_files)
             selection = ["--projects", ",".join(f"./{path}" for path in pom_files), "--also-make"]
-    command = [*get_maven_command(), *selection, *arguments, "verify"]
-    needs_all_modules = False
+    tested_names = set(read_modules() if names is None else names)
+    has_inactive_module = False
+    failed_ids: set[str] = set()
 
     def scan_line(line: str) -> list[str]:
-        nonlocal needs_all_modules
+        nonlocal has_inactive_module
         # Maven refuses the name of a module that belongs to an inactive profile.
-        needs_all_modules |= "Could not find the selected project in the reactor" in line
-        if failure := FAILED_PROJECT.search(line):
-            for name in find_modules(failure[1]):
-                if selection and name in aggregators:
-                    # It may use the output of a module that was not selected.
-                    needs_all_modules = True
-                else:
-                    report_failed_target(name)
+        has_inactive_module |= "Could not find the selected project in the reactor" in line
+        failed_ids.update(FAILED_PROJECT.findall(line))
         return list_error_locations(line) if "[ERROR]" in line else []
 
-    status = run_tool(command, ".", scan_line)
-    return build_targets(None, arguments) if needs_all_modules and selection else status
+    with tempfile.TemporaryDirectory() as directory:
+        results = MavenResults(Path(directory), aggregators if selection else set())
+        untested_names = set() if names is None else list_untested_modules(names)
+        extension_options = results.prepare_extension(get_maven_command(), arguments, untested_names)
+        command = [*get_maven_command(), "--fail-at-end", *extension_options, *selection, *arguments, "verify"]
+        status, locations = run_tool(command, ".", scan_line, results.read_events)
+        # Without the extension, only the output names the failed modules.
+        for name in [] if results.failed_names else sorted(set().union(*map(find_modules, failed_ids))):
+            results.add_failure(name)
+        results.report_passes(tested_names)
+    # An aggregator may use the output of a module that was not selected, and a module that of its own tests.
+    if (selection and has_inactive_module) or (results.failed_names and results.failed_names <= results.incomplete_names):
+        return build_targets(None, arguments)
+    if results.failed_names:
+        print(f"These modules failed: {', '.join(sorted(results.failed_names))}")
+    if status or results.failed_names:
+        report_error_locations(locations)
+        return status or 1
+    return 0
 
 
 if __name__ == "__main__":
-    run_recipe(read_targets, read_modules, build_targets)
+    run_recipe(read_targets, read_modules, build_targets, find_inputs)

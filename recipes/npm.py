@@ -8,9 +8,13 @@ import json
 import os
 import re
 import subprocess
+import tempfile
 from pathlib import Path
 from typing import Any
 
+import jest_results
+from graph_inputs import Inputs, list_listed_directories, list_named_files
+from junit_reports import has_only_quarantined_failures, needs_reports, report_target
 from recipe import (
     Target,
     find_owner,
@@ -18,7 +22,7 @@ from recipe import (
     is_in_submodule,
     list_file_locations,
     list_own_paths,
-    report_failed_target,
+    report_error_locations,
     run_recipe,
     run_tool,
     sort_by_dependencies,
@@ -153,10 +157,40 @@ def read_targets(_arguments: list[str]) -> list[Target]:
     ]
 
 
+def find_inputs() -> Inputs:
+    """A directory is a workspace only with a manifest, so the patterns of `workspaces` add no input."""
+    contents = {"**/package.json", "**/.npmrc", "**/node_modules/**", "package-lock.json", "npm-shrinkwrap.json"}
+    return Inputs(contents | list_named_files([Path(".npmrc")]), list_listed_directories(list_workspaces()))
+
+
 def list_error_locations(workspace: str, line: str) -> list[str]:
     """Tools name files relative to the workspace in which they run."""
     locations = [] if "warning" in line.lower() else list_file_locations(COLOR_CODE.sub("", line))
     return [os.path.normpath(Path(workspace, location)) for location in locations if "node_modules" not in location]
+
+
+def run_tests(name: str, arguments: list[str], directory: Path) -> int:
+    """Runs the test script of the workspace `name`, which gets `directory` for its reports."""
+    scripts = read_manifest(name)["scripts"]
+    results_file = directory / "jest.json"
+    jest_options = jest_results.list_options(scripts["test"], results_file) if needs_reports() and "--" not in arguments else []
+    has_other_failure = False
+
+    def scan_line(line: str) -> list[str]:
+        nonlocal has_other_failure
+        has_other_failure |= bool(jest_results.OTHER_FAILURE.search(line))
+        return list_error_locations(name, line)
+
+    npm_run = ["env", f"MERGEQ_TEST_REPORTS_DIRECTORY={directory}", "npm", "run"]
+    status, locations = run_tool([*npm_run, "test", *arguments, *(["--", *jest_options] if jest_options else [])], name, scan_line)
+    if results_file.is_file():
+        report = directory / "jest-results.xml"
+        is_complete = jest_results.convert_results(results_file, report)
+        if status == jest_results.FAILED_STATUS and is_complete and not has_other_failure and has_only_quarantined_failures([report]):
+            # npm has omitted this script because of the failure.
+            status, locations = run_tool([*npm_run, "posttest", "--if-present", *arguments], name, scan_line)
+    report_error_locations(locations if status else [])
+    return status
 
 
 def build_targets(names: list[str] | None, arguments: list[str]) -> int:
@@ -164,19 +198,36 @@ def build_targets(names: list[str] | None, arguments: list[str]) -> int:
         return status
     graph = read_dependencies()
     tested = set(graph if names is None else names)
+    # A rebuild or a check of the mainline may lack the root, although its scripts prepare the workspaces.
+    if prepares_workspaces("test"):
+        tested.add(ROOT)
     for name in sorted(tested):
         if not list_scripts(name):
             print(f"Target {name} has no build or test script, so only its dependents test it.", flush=True)
-    for script, selected in (("build", find_reachable(tested, graph.__getitem__)), ("test", tested)):
-        # One order of all targets makes a result independent of the selection.
-        for name in list_build_order(script):
-            if name in selected and script in list_scripts(name):
-                scan_line = functools.partial(list_error_locations, name)
-                if status := run_tool(["npm", "run", script, *arguments], name, scan_line):
-                    report_failed_target(name)
-                    return status
-    return 0
+    status = 0
+    unbuilt: set[str] = set()
+    required = find_reachable(tested | {ROOT} if "build" in list_scripts(ROOT) else tested, graph.__getitem__)
+
+    def is_blocked(name: str) -> bool:
+        return bool(unbuilt) and (ROOT in unbuilt or not unbuilt.isdisjoint(find_reachable([name], graph.__getitem__)))
+
+    # One order of all targets makes a result independent of the selection.
+    for name in list_build_order("build"):
+        if name in required and "build" in list_scripts(name) and not is_blocked(name):
+            result = run_tool(["npm", "run", "build", *arguments], name, functools.partial(list_error_locations, name))
+            if result.status:
+                report_error_locations(result.error_locations)
+                report_target(name, has_passed=False)
+                unbuilt.add(name)
+                status = status or result.status
+    for name in list_build_order("test"):
+        if name in tested and not is_blocked(name):
+            with tempfile.TemporaryDirectory() as directory:
+                test_status = run_tests(name, arguments, Path(directory)) if "test" in list_scripts(name) else 0
+                report_target(name, sorted(Path(directory).rglob("*.xml")), has_passed=not test_status)
+            status = status or test_status
+    return status
 
 
 if __name__ == "__main__":
-    run_recipe(read_targets, read_dependencies, build_targets)
+    run_recipe(read_targets, read_dependencies, build_targets, find_inputs)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import glob
 import graphlib
+import itertools
 import json
 import os
 import re
@@ -14,6 +15,9 @@ import sys
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import asdict, dataclass
 from pathlib import Path
+from typing import NamedTuple
+
+from graph_inputs import Inputs, convert_patterns, is_accepted
 
 # Matches a.c:12, A.java:[12,3] and a.ts(12,3).
 FILE_AND_LINE = re.compile(r"(?<![\w./@+-])([\w./@+-]+\.[A-Za-z]\w*)(?::\[?|\()(\d+)")
@@ -28,6 +32,11 @@ class Target:
     name: str
     paths: list[str]
     dependencies: list[str]
+
+
+class ToolResult(NamedTuple):
+    status: int
+    error_locations: list[str]
 
 
 def list_own_paths(directory: Path, project_directories: set[Path]) -> list[str]:
@@ -84,27 +93,52 @@ def sort_by_dependencies(weights: dict[str, dict[str, int]]) -> list[str]:
             del graph[name][dependency]
 
 
+def list_ignored_patterns() -> list[str]:
+    lines = IGNORED_PATHS_FILE.read_text(encoding="utf-8-sig").splitlines() if IGNORED_PATHS_FILE.exists() else []
+    return [pattern for line in lines if (pattern := line.strip().strip("/")) and not pattern.startswith("#")]
+
+
 def list_ignored_paths() -> list[str]:
     """Returns the paths that match a line of IGNORED_PATHS_FILE."""
-    lines = IGNORED_PATHS_FILE.read_text(encoding="utf-8-sig").splitlines() if IGNORED_PATHS_FILE.exists() else []
-    paths: set[str] = set()
-    for line in lines:
-        if (pattern := line.strip().strip("/")) and not pattern.startswith("#"):
-            paths.update(glob.glob(pattern, recursive=True))
+    paths = {path for pattern in list_ignored_patterns() for path in glob.glob(pattern, recursive=True)}
     # The graph cannot hold other names, so those paths keep affecting every target.
     return sorted(path for path in paths if path.isprintable() and "*" not in path)
 
 
-def print_graph(targets: list[dict[str, object]]) -> None:
+def format_inputs(inputs: Inputs) -> dict[str, list[str]]:
+    """Adds the inputs of every recipe, among them its own scripts if the repository has those."""
+    scripts = [Path(__file__).resolve().parent / "**" / "*.py", Path(sys.argv[0]).resolve()]
+    return {
+        "contents": sorted(convert_patterns([*inputs.contents, *scripts, IGNORED_PATHS_FILE, ".gitmodules"])),
+        "names": sorted(convert_patterns([*inputs.names, *list_ignored_patterns()])),
+    }
+
+
+def print_graph(targets: list[dict[str, object]], inputs: Inputs | None = None) -> None:
+    """Without `inputs`, the command runs for every change."""
     ignored_paths = list_ignored_paths()
     # Coordinators before 0.4 refuse the field, even if it is empty.
-    optional_fields = {"ignored_paths": ignored_paths} if ignored_paths else {}
+    optional_fields: dict[str, object] = {"ignored_paths": ignored_paths} if ignored_paths else {}
+    if inputs is not None and is_accepted():
+        optional_fields["inputs"] = format_inputs(inputs)
     json.dump({"format": "mergeq-targets/1", "targets": targets, **optional_fields}, sys.stdout, indent=0)
 
 
-def report_failed_target(name: str) -> None:
-    with open(os.environ["MERGEQ_FAILED_TARGETS_FILE"], "a", encoding="utf-8") as file:
-        print(name, file=file)
+class LineFollower:
+    """Reads a file to which another process appends."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.offset = 0
+
+    def read_lines(self) -> Iterator[str]:
+        """Yields the lines that were completed since the last call."""
+        if self.path.exists():
+            with self.path.open("rb") as file:
+                file.seek(self.offset)
+                for line in itertools.takewhile(lambda text: text.endswith(b"\n"), file):
+                    self.offset += len(line)
+                    yield line[:-1].decode()
 
 
 def list_file_locations(line: str) -> list[str]:
@@ -112,13 +146,14 @@ def list_file_locations(line: str) -> list[str]:
     return [f"{path}:{number}" for path, number in FILE_AND_LINE.findall(line)]
 
 
-def copy_output(process: subprocess.Popen) -> Iterator[str]:
+def copy_output(process: subprocess.Popen, poll: Callable[[], None]) -> Iterator[str]:
     """Copies the output of `process` until it exits, and yields the lines. A server that it started may keep the pipe open."""
     partial_line = b""
     has_exited = False
     while not has_exited:
         # After the exit, one more read empties the pipe.
         has_exited = process.poll() is not None
+        poll()
         if select.select([process.stdout], [], [], POLL_INTERVAL_S)[0]:
             if not (chunk := os.read(process.stdout.fileno(), 1 << 20)):
                 break
@@ -129,28 +164,32 @@ def copy_output(process: subprocess.Popen) -> Iterator[str]:
     yield partial_line.decode(errors="replace")
 
 
-def run_tool(command: list[str], directory: str, scan_line: Callable[[str], Iterable[str]]) -> int:
-    """Runs `command` and copies its output. If it fails, reports the locations that `scan_line` found in that output."""
+def run_tool(command: list[str], directory: str, scan_line: Callable[[str], Iterable[str]], poll: Callable[[], None] = lambda: None) -> ToolResult:
+    """Runs `command` and copies its output, in which `scan_line` finds locations. Calls `poll` repeatedly, and last after the exit."""
     locations: dict[str, None] = {}
     with subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as process:
-        for line in copy_output(process):
+        for line in copy_output(process, poll):
             for location in scan_line(line):
                 if len(locations) < MAX_LOCATION_COUNT:
                     locations[location] = None
-    if process.returncode:
-        with open(os.environ.get("MERGEQ_ERROR_LOCATIONS_FILE", os.devnull), "a", encoding="utf-8") as file:
-            file.writelines(f"{location}\n" for location in locations)
-    return process.returncode
+    poll()
+    return ToolResult(process.returncode, list(locations))
+
+
+def report_error_locations(locations: Iterable[str]) -> None:
+    with open(os.environ.get("MERGEQ_ERROR_LOCATIONS_FILE", os.devnull), "a", encoding="utf-8") as file:
+        file.writelines(f"{location}\n" for location in locations)
 
 
 def run_recipe(
     read_targets: Callable[[list[str]], list[Target]],
     list_names: Callable[[], Iterable[str]],
     build_targets: Callable[[list[str] | None, list[str]], int],
+    find_inputs: Callable[[], Inputs | None] = lambda: None,
 ) -> None:
     """Runs the subcommand `targets` or `build` with the remaining arguments. `build_targets` receives None for all targets."""
     if sys.argv[1:2] == ["targets"]:
-        print_graph(list(map(asdict, read_targets(sys.argv[2:]))))
+        print_graph(list(map(asdict, read_targets(sys.argv[2:]))), find_inputs())
     elif sys.argv[1:2] == ["build"]:
         requested = set(Path(os.environ["MERGEQ_TARGETS_FILE"]).read_text(encoding="utf-8").splitlines())
         requested = {name for name in requested if not name.startswith("ignored:")}

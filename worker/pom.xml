@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.mergeq</groupId>
     <artifactId>mergeq-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>mergeq-worker</artifactId>
   <description>Worker session and build executors</description>
@@ -46,6 +46,11 @@
     <dependency>
       <groupId>io.mergeq</groupId>
       <artifactId>mergeq-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-test-reports</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

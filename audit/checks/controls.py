@@ -2,10 +2,11 @@
 
 from itertools import zip_longest
 
-from audit.checks.history import History
+from audit.checks.history import History, get_members
 from audit.checks.promises import Cases, Promise
 from audit.record import CONTROL_OPERATIONS, CONTROL_TYPES, Json
 
+PROBED_HOLD_REASONS = ("unverified", "suspected", "prerequisite_held", "parent_held")
 EXPECTED_CODES = {"repeated_control": None, "stale_control": "stale_control", "unversioned_control": "invalid_request"}
 
 
@@ -43,7 +44,8 @@ def check_control_effects(history: History) -> Cases:
             for event in (history.slot_events if promise == Promise.DRAIN else history.events)
             if event["cursor"] > start["cursor"]
             and event["type"] in (forbidden_type, end_type)
-            and (subject is None or subject in (event.get("worker"), event.get("change"), event.get("head")))
+            and (subject is None or subject in (event.get("worker"), event.get("change"), *get_members(event)))
+            and not (start.get("reason") in PROBED_HOLD_REASONS and "members" in event and event["kind"] == "probe")
         )
         next_event = next(later_events, None)
         yield promise, next_event is None or next_event["type"] == end_type, (start, next_event)

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from audit.checks.history import History
+from audit.checks.history import History, get_members
 from audit.checks.promises import Cases, Promise
 from audit.record import FINAL_TYPES, Json
 
@@ -29,21 +29,39 @@ def check_starts(history: History) -> Cases:
 
 def get_path_key(build: Json) -> tuple[object, ...]:
     """Omits assumes_not_landed: a build assumes that of every dependency that it lacks, also after a move."""
-    return build["head"], build["kind"], set(build["assumes_landed"])
+    return (build.get("members", build["head"]), build["kind"], set(build["assumes_landed"]))
+
+
+def is_group_probe(funding: Json) -> bool:
+    """Such a build may have held changes, and any other pending ones."""
+    return "members" in funding and funding["kind"] == "probe"
 
 
 def check_funding(history: History, running: dict[str, Json], event: Json) -> Cases:
     duplicates = [build for build, other in running.items() if get_path_key(other) == get_path_key(event)]
-    if history.has_release_0_2 and event["time_s"] < history.upgrade_end_s:
-        yield Promise.NO_DUPLICATE, not duplicates, (duplicates, event)
-    elif event["kind"] != "mainline_check":
-        yield Promise.NO_DUPLICATE, len(duplicates) < MAX_BUILDS_PER_PATH[event["kind"]], (duplicates, event)
-    predecessors = set(history.order.list_predecessors(event["head"], event["cursor"]))
-    ancestors = set(history.list_ancestors(event["head"])).intersection(history.order.list_queued(event["cursor"]))
-    yield Promise.BUILD_CONTENT, ancestors <= set(event["assumes_landed"]) <= predecessors, event
+    if event["kind"] != "mainline_check":
+        yield (Promise.NO_DUPLICATE, len(duplicates) < MAX_BUILDS_PER_PATH[event["kind"]], (duplicates, event))
+    members, cursor = set(get_members(event)), event["cursor"]
+    pending = set(history.order.list_queued(cursor))
+    allowed = set(history.order.list_predecessors(event["head"], cursor))
+    if is_group_probe(event):
+        allowed = pending = pending | history.order.get_held(cursor)
+    ancestors = pending.intersection(ancestor for member in members for ancestor in history.list_ancestors(member))
+    yield (Promise.BUILD_CONTENT, ancestors - members <= set(event["assumes_landed"]) <= allowed - members, event)
+
+
+def is_group_refuted(history: History, funding: Json, event: Json) -> bool:
+    change, members = event["change"], funding["members"]
+    if event["type"] == "change_landed":
+        is_omitted = change in funding["assumes_not_landed"]
+        return members == [change] or (is_omitted and any(history.share_target(change, other) for other in members))
+    is_in_tree = change in (*members, *funding["assumes_landed"])
+    return is_in_tree and (event["type"] in FINAL_TYPES or not is_group_probe(funding))
 
 
 def is_refuted(history: History, funding: Json, event: Json) -> bool:
+    if "members" in funding:
+        return is_group_refuted(history, funding, event)
     head, change = funding["head"], event["change"]
     if event["type"] == "change_moved":
         if change not in (head, *funding["assumes_landed"]):
@@ -69,9 +87,9 @@ def check_running_builds(history: History) -> Cases:
             for build, funding in running.items():
                 if is_refuted(history, funding, event):
                     end_s = min(history.cancel_requested[build]["time_s"], history.finished[build]["time_s"])
-                    yield Promise.REFUTED, end_s == event["time_s"], (build, end_s, event)
-                if event["type"] != "change_moved":
-                    for key in ("assumes_landed", "assumes_not_landed"):
+                    yield (Promise.REFUTED, end_s == event["time_s"], (build, end_s, event))
+                if event["type"] in FINAL_TYPES or (event["type"] == "change_held" and not is_group_probe(funding)):
+                    for key in {"assumes_landed", "assumes_not_landed", "members"}.intersection(funding):
                         funding[key] = [change for change in funding[key] if change != event["change"]]
 
 

@@ -18,10 +18,9 @@ def check_executions(history: History) -> Cases:
         yield Promise.PROCESS_LIFETIME, is_contained, evidence
         funding = history.slot_funded[build]
         has_change_id = execution["change"] == ("" if funding.get("kind") == "mainline_check" else funding.get("head"))
-        yield Promise.ENVIRONMENT, has_change_id and not execution["has_token"], evidence
-        upgrade_s = history.record.upgrade_times.get(funding.get("worker", ""), 0)
-        if not history.has_release_0_2 or execution["start"] > upgrade_s:
-            yield Promise.SANDBOX, not execution["exposures"], evidence
+        has_member_ids = "members" not in funding or execution["members"] == funding["members"]
+        yield (Promise.ENVIRONMENT, has_change_id and has_member_ids and not execution["has_token"], evidence)
+        yield Promise.SANDBOX, not execution["exposures"], evidence
         if result in ("passed", "failed"):
             yield Promise.EXIT_STATUS, execution["exit_status"] == (0 if result == "passed" else 1), evidence
 
@@ -31,7 +30,7 @@ def list_visible_files(history: History, reader: Json) -> set[str]:
     record = history.full_record
     pushed_commits = {push["commit"] for push in record.pushes if push["time"] <= reader["start"]}
     commit_count = max(index for index, commit in enumerate(record.mainline, 1) if commit["commit"] in pushed_commits)
-    own_files = history.get_branch_commit(reader["change"])["files"] if reader["change"] else []
+    own_files = [path for member in reader["members"] for path in history.get_branch_commit(member)["files"]]
     files = set(reader["files"]).difference(own_files)
     return files.union(*(commit["files"] for commit in record.mainline[:commit_count]))
 
@@ -39,8 +38,7 @@ def list_visible_files(history: History, reader: Json) -> set[str]:
 def check_caches(history: History) -> Cases:
     writers = {execution["build"]: execution for execution in history.full_record.executions}
     for reader in history.record.executions:
-        upgrade_s = history.record.upgrade_times.get(history.slot_funded[reader["build"]].get("worker", ""), 0)
-        if reader["cache_writers"] and reader["start"] > upgrade_s:
+        if reader["cache_writers"]:
             visible_files = list_visible_files(history, reader)
             invalid_writers = [
                 build

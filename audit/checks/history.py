@@ -9,19 +9,13 @@ from audit.checks.discarded_period import count_restored_events, remove_cursor_o
 from audit.checks.queue_order import QueueOrder
 from audit.record import FINAL_TYPES, Json, Record
 
-RULES_VERSION_2_TYPES = (
-    "change_moved",
-    "failure_deferred",
-    "failures_discarded",
-    "passes_required",
-    "worker_quarantined",
-    "outage_began",
-)
 JOB_SLOT_TYPES = {"job_started": "build_funded", "job_finished": "build_finished"}
 # Blocks all funding after a recovery or a restore, until the leases of the previous epoch have ended.
 PLACEHOLDER_SESSION = "previous-epoch"
 # Stands for an event that never happened: it is later than every other.
 ABSENT: Json = {"cursor": math.inf, "time_s": math.inf, "type": "absent", "result": None}
+# A list shows no hold_reason for these, because clients of release 0.5 refuse an unknown value.
+UNLISTED_HOLDS = ("unverified", "deferred", "contained")
 # The allowed difference between a worker's time and the wall clock.
 CLOCK_TOLERANCE_S = 0.02
 
@@ -39,6 +33,11 @@ def index_events(events: list[Json], key: str, *types: str) -> EventIndex:
     return index
 
 
+def get_members(funding: Json) -> list[str]:
+    """Returns the changes that a build tests. Only a group lists them."""
+    return funding.get("members", [funding.get("head", "")])
+
+
 class History:
     def __init__(self, record: Record) -> None:
         # After a restore, only full_record has the period that the restore discarded.
@@ -48,19 +47,13 @@ class History:
         self.events = [{**event, "cursor": cursor} for cursor, event in enumerate(record.event_logs[0], 1)]
         self.order = QueueOrder(self.events)
         self._commit_ends = {event["time_s"]: event["cursor"] for event in self.events}
-        # Until this time, at least one coordinator ran the previous release.
-        self.upgrade_end_s = max(
-            (time_s for name, time_s in record.upgrade_times.items() if name.startswith("coordinator")), default=0
-        )
-        self.has_release_0_2 = record.previous_release == "0.2"
-        # No event marks rules version 2, so after an upgrade from 0.2 this is the first cursor that proves it.
-        self.new_rules_cursor = (
-            next(filter(needs_new_rules, self.events), ABSENT)["cursor"] if self.has_release_0_2 else 0
-        )
         self.requests = [part for request in record.requests for part in (request, *split_batch(request))]
         self.accepted = index_events(self.events, "change", "change_accepted")
         self.resolved = index_events(self.events, "change", *FINAL_TYPES)
         self.landed = index_events(self.events, "change", "change_landed")
+        self.changes_with_unlisted_holds = {
+            event["change"] for event in self.select_events("change_held") if event.get("reason") in UNLISTED_HOLDS
+        }
         self.funded = index_events(self.events, "build", "build_funded")
         self.cancel_requested = index_events(self.events, "build", "build_cancel_requested")
         self.finished = index_events(self.events, "build", "build_finished")
@@ -171,6 +164,12 @@ class History:
             for fault in self.record.faults
         )
 
+    def get_last_member(self, change: str) -> str:
+        """Returns the change that landed last from the build of the landed change. The build tested its tree."""
+        build = self.landed[change].get("build")
+        members = [other for other in get_members(self.funded[build or ""]) if self.landed[other].get("build") == build]
+        return max(members, key=lambda member: self.landed[member]["cursor"], default=change)
+
     def get_final_state(self, change: str) -> str:
         return self.resolved[change]["type"].removeprefix("change_")
 
@@ -180,10 +179,6 @@ class History:
     def share_target(self, first_change: str, second_change: str) -> bool:
         first, second = (self.accepted[change]["targets"] for change in (first_change, second_change))
         return "*" in first or "*" in second or not set(first).isdisjoint(second)
-
-
-def needs_new_rules(event: Json) -> bool:
-    return event["type"] in RULES_VERSION_2_TYPES or "allow_urgent" in event
 
 
 def split_batch(request: Json) -> list[Json]:

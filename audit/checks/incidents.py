@@ -12,12 +12,11 @@ def check_failure_evidence(history: History) -> Cases:
     for build, funding in history.funded.items():
         result = history.finished[build]["result"]
         if (funding["kind"], result) == ("mainline_check", "passed"):
-            # Under rules version 1, a check builds every target and names none.
-            passed_checks.append({"targets": ["*"], **funding})
-        elif result == "failed":
+            passed_checks.append(funding)
+        elif result == "failed" and "members" not in funding:
             failure_cursors[funding["head"]].append(funding["cursor"])
     for event in history.select_events("change_failed"):
-        if event["reason"] == "build_failed" and event["cursor"] >= history.new_rules_cursor:
+        if event["reason"] == "build_failed":
             first_cursor = min(failure_cursors[event["change"]], default=event["cursor"])
             has_check = any(
                 first_cursor < check["cursor"]

@@ -1,6 +1,6 @@
 """P2, from the event log and the workers' activity logs."""
 
-from audit.checks.history import History
+from audit.checks.history import History, get_members
 from audit.checks.promises import Cases, Promise
 from audit.record import Json
 
@@ -13,14 +13,20 @@ def is_reconciled(history: History, landing: Json) -> bool:
 
 
 def is_supported_by_build(history: History, landing: Json) -> bool:
-    funding, finish = history.funded[landing.get("build", "")], history.finished[landing.get("build", "")]
+    funding, finish = (history.funded[landing.get("build", "")], history.finished[landing.get("build", "")])
+    members = get_members(funding)
     return (
-        funding.get("head") == landing["change"]
+        landing["change"] in members
+        and all(history.landed[member]["time_s"] <= landing["time_s"] for member in members)
         and funding["kind"] in ("speculative", "hedge")
         and finish["result"] == "passed"
         and finish["cursor"] < landing["cursor"]
         and all(history.landed[change]["cursor"] < landing["cursor"] for change in funding["assumes_landed"])
-        and all(history.landed[change]["cursor"] > landing["cursor"] for change in funding["assumes_not_landed"])
+        and all(
+            history.landed[change]["cursor"] > landing["cursor"]
+            for change in funding["assumes_not_landed"]
+            if "members" not in funding or history.share_target(change, landing["change"])
+        )
     )
 
 
@@ -40,12 +46,13 @@ def check_landing_rule(history: History) -> Cases:
 
 def check_worker_tree(history: History, landing: Json, run: Json | None, mainline: list[str]) -> Cases:
     change = landing["change"]
-    if run and run["result"] == "passed" and run["tree"][-1] == change:
+    members = get_members(history.funded[landing.get("build", "")])
+    if run and run["result"] == "passed" and change in members and run["tree"][-len(members) :] == members:
         funding_cursor = history.slot_funded[run["build"]]["cursor"]
         landed_since_funding = {other for other in mainline if history.landed[other]["cursor"] > funding_cursor}
         missing = [other for other in landed_since_funding - set(run["tree"]) if history.share_target(change, other)]
-        extra = set(run["tree"][:-1]) - set(mainline)
-        yield Promise.WORKER_TREE, not missing and not extra, f"missing {missing}, extra {extra}: {landing}"
+        extra = set(run["tree"][: -len(members)]) - set(mainline)
+        yield (Promise.WORKER_TREE, not missing and not extra, f"missing {missing}, extra {extra}: {landing}")
     elif not is_reconciled(history, landing):
         yield Promise.WORKER_TREE, False, (landing, run)
 

@@ -1,17 +1,10 @@
 """Rules versions, changes of the coordinators, and restarts beside a dead one."""
 
-from audit.checks.history import ABSENT, History, needs_new_rules
+from audit.checks.history import ABSENT, History
 from audit.checks.promises import Cases, Promise
 
 
 def check_rules_versions(history: History) -> Cases:
-    if history.has_release_0_2:
-        first_event = next(filter(needs_new_rules, history.events), None)
-        is_after_upgrade = first_event is not None and history.get_delivery_time(first_event) > history.upgrade_end_s
-        yield Promise.RULES_VERSION, is_after_upgrade, f"the first event of rules version 2 is {first_event}"
-    for event in history.select_events("change_held"):
-        if history.record.previous_release and event.get("reason") == "suspected":
-            yield Promise.RULES_VERSION, history.get_delivery_time(event) > history.upgrade_end_s, event
     for request in history.select_requests("new_rules"):
         if request["status"]:
             yield Promise.RULES_VERSION, request["status"] == 503, request

@@ -93,6 +93,7 @@ class Promise(Enum):
     EPOCH = "recovery: a restore refuses old workers, reuses no build id, and funds nothing until old leases end"
     RESTORED_LANDING = "recovery: a change that was pushed after the backup passed a build, and is not pushed again"
     RESTORE_PAUSE = "recovery: a restored queue is paused"
+    RESTORE_CONFIRMATION = "recovery: a restored change gets no build and is not pushed until it is confirmed"
     RESTORE_CURSOR = "recovery: exactly the cursors of the period that a restore discarded get cursor_expired"
     MIRROR_REPAIR = "recovery: a node repairs its damaged git mirror"
     LIVENESS = "recovery: no node exits by itself, and the queue empties after the faults"

@@ -47,10 +47,14 @@ def is_in_list_order(history: History, request: Json, changes: list[Json]) -> bo
     pending = [change["id"] for change in changes if change["state"] == "pending"]
     final = sorted(set(ids) - set(pending), key=lambda change: -history.resolved[change]["cursor"])
     queued = [change["id"] for change in changes if change["state"] == "pending" and "hold_reason" not in change]
-    is_queue_prefix = request["operation"] != "list" or any(
-        history.order.list_queued(cursor)[: len(queued)] == queued
-        for cursor in history.get_possible_cursors(request["start"], request["end"])
-    )
+
+    def is_queue_prefix_at(cursor: int) -> bool:
+        unlisted_holds = history.order.get_held(cursor) & history.changes_with_unlisted_holds
+        prefix = [change for change in queued if change not in unlisted_holds]
+        return history.order.list_queued(cursor)[: len(prefix)] == prefix
+
+    cursors = history.get_possible_cursors(request["start"], request["end"])
+    is_queue_prefix = request["operation"] != "list" or any(map(is_queue_prefix_at, cursors))
     return ids == pending + final and is_queue_prefix
 
 

@@ -46,6 +46,8 @@ def check_pins(history: History) -> Cases:
 
 def check_commits(history: History) -> Cases:
     executions = {execution["build"]: execution for execution in history.record.executions}
+    commits_by_change = {commit["change"]: commit for commit in history.record.mainline}
+    pushed_commits = {push["commit"] for push in history.record.pushes}
     for parent, commit in pairwise(history.record.mainline):
         change = commit["change"]
         # check_pull_requests checks the last parent of a pull request's merge commit.
@@ -62,9 +64,16 @@ def check_commits(history: History) -> Cases:
         yield Promise.TARGETS, changed_targets <= set(targets) or "*" in targets, (change, changed_targets, targets)
         if change in history.reconciled_changes:
             continue
+        tested_commit = commits_by_change.get(history.get_last_member(change), commit)
+        if tested_commit["change"] != change:
+            yield (
+                Promise.TESTED_FILES,
+                commit["commit"] not in pushed_commits,
+                f"a push ended within a group, at {change}",
+            )
         for slot in history.list_deciding_slots(history.landed[change].get("build", "")):
             execution = executions.get(slot, {"files": [], "exit_status": None})
-            difference = select_files(execution["files"], targets) ^ select_files(commit["files"], targets)
+            difference = select_files(execution["files"], targets) ^ select_files(tested_commit["files"], targets)
             evidence = f"{change}: exit status {execution['exit_status']}, differing files {difference}"
             yield Promise.TESTED_FILES, execution["exit_status"] == 0 and not difference, evidence
 

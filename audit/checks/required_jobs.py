@@ -21,11 +21,16 @@ def find_discarded_job_workers(history: History, commit: Json) -> dict[str | Non
     """Returns the worker on which each job passed on commit's files, for a build that the restored log lacks."""
     record, targets = history.full_record, history.accepted[commit["change"]]["targets"]
     workers = {run["build"]: run["worker"] for name, lines in record.activity.items() for run in list_runs(name, lines)}
+
+    def get_files(head: str) -> list[str]:
+        return next((other["files"] for other in record.mainline if other["change"] == head), [])
+
     return {
         execution["job"]: workers.get(execution["build"])
         for execution in record.executions
-        if (execution["change"], execution["exit_status"]) == (commit["change"], 0)
-        and select_files(execution["files"], targets) == select_files(commit["files"], targets)
+        if commit["change"] in execution["members"]
+        and execution["exit_status"] == 0
+        and select_files(execution["files"], targets) == select_files(get_files(execution["change"]), targets)
     }
 
 

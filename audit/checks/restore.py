@@ -4,7 +4,7 @@ from collections import Counter
 from itertools import pairwise
 
 from audit.checks.discarded_period import get_restored_backup
-from audit.checks.history import CLOCK_TOLERANCE_S, History, list_runs
+from audit.checks.history import CLOCK_TOLERANCE_S, History, get_members, list_runs
 from audit.checks.promises import Cases, Promise
 from audit.checks.repository import select_files
 
@@ -72,6 +72,18 @@ def check_restored_landings(history: History) -> Cases:
         yield Promise.RESTORED_LANDING, has_passed and has_expected_state and push_counts[change] == 1, evidence
 
 
+def check_confirmations(history: History) -> Cases:
+    if not (restore := history.full_record.restore):
+        return
+    unconfirmed_changes = set(restore["report"]["pending_changes"])
+    for event in history.events[history.restored_event_count :]:
+        if event["type"] == "changes_confirmed":
+            unconfirmed_changes -= set(event["changes"])
+        elif event["type"] in ("build_funded", "landing_begun"):
+            changes = event.get("changes") or [*get_members(event), *event.get("assumes_landed", [])]
+            yield (Promise.RESTORE_CONFIRMATION, unconfirmed_changes.isdisjoint(changes), event)
+
+
 def check_restored_reads(history: History) -> Cases:
     for request in history.select_requests("read_restored_queue"):
         if request["status"] == 200:
@@ -95,4 +107,4 @@ def check_restored_reads(history: History) -> Cases:
                 yield Promise.RESTORE_CURSOR, response.get("events") == expected_events, request
 
 
-CHECKS = [check_backups, check_epochs, check_restored_landings, check_restored_reads]
+CHECKS = [check_backups, check_epochs, check_restored_landings, check_confirmations, check_restored_reads]

@@ -51,7 +51,7 @@ def check_urgency(history: History) -> Cases:
         if (event["type"], event.get("reason")) == ("change_held", "suspected"):
             yield Promise.URGENT_SUSPECT, event["change"] not in state.urgent, event
         state.apply_event(event)
-        if event["type"] in ("urgency_changed", "change_released") and event["cursor"] >= history.new_rules_cursor:
+        if event["type"] in ("urgency_changed", "change_released"):
             awaiting_move.add(event["change"])
         awaiting_move &= state.urgent
         if event["cursor"] == history.get_commit_end(event) and not state.landing:

@@ -67,7 +67,8 @@ def is_failure_confirmed(history: History, event: Json) -> bool:
     failed_heads = [
         funding["head"]
         for build, funding in history.funded.items()
-        if event["change"] in (funding["head"], *funding["assumes_landed"])
+        if "members" not in funding
+        and event["change"] in (funding["head"], *funding["assumes_landed"])
         and history.finished[build]["result"] == "failed"
         and history.finished[build]["cursor"] < event["cursor"]
     ]

@@ -11,6 +11,7 @@ export LC_ALL=C
 {
   echo "time $EPOCHREALTIME"
   echo "change $MERGEQ_CHANGE_ID"
+  for member in ${MERGEQ_CHANGE_IDS-$MERGEQ_CHANGE_ID}; do echo "member $member"; done
   echo "job $3"
   env | grep -q '=mq_' && echo "token present"
   for path in "$run_directory"/cluster/{,*/,*/*/}{client,coordinator,worker}.yaml; do

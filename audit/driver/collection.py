@@ -67,6 +67,7 @@ def read_execution(path: Path) -> Json:
         "build": path.stem,
         "job": "".join(values["job"]),
         "change": "".join(values["change"]),
+        "members": values["member"],
         "files": values["file"],
         "has_token": bool(values["token"]),
         "exposures": values["exposure"],

@@ -32,7 +32,6 @@ def operate_controls(context: Context, random: Random) -> None:
 
     budget = client.read_queue()["budget"]
     while not context.load_ended.wait(random.uniform(2, 6)):
-        has_new_rules = context.cluster.previous_executables.keys().isdisjoint(context.cluster.coordinators)
         for value in (random.randint(1, budget // 2), budget):
             path = send_control("budget", "queue", {"budget": value}, str(value))
             client.send_once("repeated_control", path, {"budget": value})
@@ -40,10 +39,9 @@ def operate_controls(context: Context, random: Random) -> None:
         worker = random.choice(WORKERS)
         send_control("drain", f"workers/{worker}", {}, worker)
         send_control("undrain", f"workers/{worker}", {}, worker)
-        allows_urgent = has_new_rules and random.random() < 0.5
+        allows_urgent = random.random() < 0.5
         send_control("pause", "queue", URGENT_PAUSE if allows_urgent else {"reason": "audit"})
-        if has_new_rules:
-            client.send_once("unversioned_control", "/v1/queue/resume", {})
+        client.send_once("unversioned_control", "/v1/queue/resume", {})
         if allows_urgent and context.record.scenario == "urgency":
             land_urgent_fix(context, random)
         send_control("resume", "queue", {})

@@ -16,6 +16,8 @@ from audit.driver.tasks import record_fault
 STALE_WORKER, *RESTARTED_WORKERS = WORKERS
 # Submissions from this long before the backup are repeated too, although the backup has them.
 RESUBMISSION_OVERLAP_S = 5
+CONFIRMATION_DELAY_S = 5
+CONFIRMATION_PATH = "/v1/change-confirmations"
 IGNORE_NODE_STATE = shutil.ignore_patterns("data", "*.log*")
 
 
@@ -59,6 +61,15 @@ def reset_controls(context: Context, budget: int) -> None:
         apply_control(client, "resume", "queue", {})
     for worker in client.send_with_retries("read_cluster", "/v1/cluster")["response"]["drained_workers"]:
         apply_control(client, "undrain", f"workers/{worker}", {}, worker)
+
+
+def confirm_changes(context: Context, random: Random) -> None:
+    """Once builds run again, confirms half of the restored changes one by one in a random order, and then the others."""
+    time.sleep(PAST_LEASE_S + CONFIRMATION_DELAY_S)
+    changes = context.record.restore["report"]["pending_changes"]
+    for change in random.sample(changes, len(changes) // 2):
+        context.client.send_with_retries("confirm", CONFIRMATION_PATH, {"changes": [change]}, change)
+    context.client.send_with_retries("confirm", CONFIRMATION_PATH, {"all": True})
 
 
 def read_from_cursors(context: Context, random: Random) -> None:

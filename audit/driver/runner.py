@@ -19,6 +19,7 @@ from audit.driver.network import Network, create_routes
 from audit.driver.pull_requests import KINDS
 from audit.driver.remote import Remote
 from audit.driver.restore import (
+    confirm_changes,
     create_backups,
     read_from_cursors,
     reset_controls,
@@ -51,16 +52,14 @@ class Options:
     base_port: int | None
 
 
-def prepare_repository(scenario: Scenario, remote: Remote, cluster: Cluster, gitea: Gitea | None) -> list[object]:
+def prepare_repository(remote: Remote, cluster: Cluster, gitea: Gitea | None) -> list[object]:
     """Returns the flags of `mergeq cluster up` that select the repository."""
     remote.create_repository()
     if gitea:
         gitea.create_repositories(remote)
     readable_path, writable_path = cluster.get_sandbox_paths()
     flags: list[object] = ["--repository", (gitea or remote).url, "--build-command", cluster.get_build_command()]
-    if scenario.previous_release != "0.2":
-        flags += ["--sandbox-read", readable_path, "--sandbox-write", writable_path]
-    return flags
+    return [*flags, "--sandbox-read", readable_path, "--sandbox-write", writable_path]
 
 
 def create_context(options: Options, scenario: Scenario, record: Record, gitea: Gitea | None) -> Context:
@@ -73,7 +72,7 @@ def create_context(options: Options, scenario: Scenario, record: Record, gitea: 
     if options.previous_executable:
         cluster.previous_executables = dict.fromkeys([*names, "client"], options.previous_executable)
     flags = ["--budget", BUDGETS[options.mode], *(["--base-port", options.base_port] if options.base_port else [])]
-    flags += prepare_repository(scenario, remote, cluster, gitea) if options.mode == "git" else []
+    flags += prepare_repository(remote, cluster, gitea) if options.mode == "git" else []
     cluster.create_configuration(flags, record.settings)
     if gitea:
         connection_flags = gitea.create_connection_flags(scenario.is_shadow)
@@ -109,7 +108,7 @@ def run_with_restore(context: Context, options: Options, scenario: Scenario) -> 
     restore_backup(context)
     with follow_events(context, Random(options.seed)):
         reset_controls(context, BUDGETS[options.mode])
-        tasks = [*clients, restart_stale_worker, resubmit_changes, read_from_cursors]
+        tasks = [*clients, restart_stale_worker, resubmit_changes, confirm_changes, read_from_cursors]
         run_tasks(context, tasks, f"{options.seed}:restored", RESTORED_LOAD_S)
         collect_final_state(context)
 
@@ -139,7 +138,6 @@ def run_scenario(options: Options) -> Path:
     options.directory.mkdir()
     scenario = create_scenarios(options.mode)[options.scenario]
     record = Record(options.mode, options.scenario, settings={**TIMINGS_S, **scenario.settings})
-    record.previous_release = scenario.previous_release
     record_path = options.directory / "record.json.gz"
     try:
         with monitor_clock(StepDetector(record.clock_steps)):

@@ -1,7 +1,5 @@
 """The rolling upgrade of docs/operators/deployment.md, with faults while the versions are mixed."""
 
-import json
-import re
 import signal
 import subprocess
 import time
@@ -11,13 +9,12 @@ from random import Random
 
 from audit.driver.cluster import PAST_LEASE_S, WORKERS
 from audit.driver.context import Context
-from audit.driver.control_load import URGENT_PAUSE
 from audit.driver.coordinator_faults import LEADER_FAULTS, PUSH_FAULTS, pause_leader, wait_for_coordinators
 from audit.driver.polling import wait_until
 from audit.driver.tasks import inject_each_fault, record_fault
 from audit.driver.worker_faults import record_outage, stall_builds
 
-RELEASE_COMMITS = {"0.2": "b2cd698", "0.3": "fa504c3"}
+RELEASE_COMMITS = {"0.5": "d67812e4"}
 STAGE_S = 15
 # Pauses, a broken mainline and rejected pushes can prevent landing for longer than STAGE_S.
 LANDING_TIMEOUT_S = 60
@@ -35,20 +32,15 @@ def build_release(checkout: Path, release: str, output_directory: Path) -> Path:
 
 def upgrade_node(context: Context, name: str) -> None:
     context.cluster.stop_nodes(name, signal_number=signal.SIGTERM)
-    context.record.upgrade_times[name] = time.time()
     del context.cluster.previous_executables[name]
-    if name in WORKERS and context.record.mode == "git" and context.record.previous_release == "0.2":
-        readable_path, writable_path = map(str, context.cluster.get_sandbox_paths())
-        sandbox = {"readable_paths": [readable_path], "writable_paths": [writable_path]}
-        with context.cluster.get_configuration_path(name).open("a") as file:
-            file.write(f"  sandbox: {json.dumps(sandbox)}\n")  # The file ends with the section build.
     context.cluster.start_nodes(name)
 
 
 def request_new_rules(context: Context, name: str) -> None:
-    """Sends a request that needs rules version 2 to the upgraded coordinator name."""
-    path = f"/v1/queue/pause?control_version={context.client.read_queue()['control_version']}"
-    context.client.send_once("new_rules", path, URGENT_PAUSE, node=context.cluster.coordinators.index(name))
+    """Sends a request that needs rules version 5 to the upgraded coordinator name."""
+    path = f"/v1/queue/rollback?control_version={context.client.read_queue()['control_version']}"
+    body = {"remote_commit": "0" * 40, "action": "push"}
+    context.client.send_once("new_rules", path, body, node=context.cluster.coordinators.index(name))
 
 
 def downgrade_follower(context: Context) -> None:
@@ -88,28 +80,8 @@ def record_stage(context: Context, name: str, start: float) -> None:
     context.record.upgrade_stages.append({"node": name, "start": start, "end": time.time()})
 
 
-def restart_with_edit(context: Context, name: str, pattern: str, replacement: str) -> None:
-    path = context.cluster.get_configuration_path(name)
-    context.cluster.stop_nodes(name, signal_number=signal.SIGTERM)
-    path.write_text(re.sub(pattern, replacement, path.read_text()))
-    context.cluster.start_nodes(name)
-
-
-def replace_shared_token(context: Context) -> None:
-    cluster = context.cluster
-    cluster.run_cluster_command("add-worker", *WORKERS)
-    for name in WORKERS:
-        token = cluster.read_token(f"workers/{name}/worker.yaml")
-        with record_outage(context, name):
-            restart_with_edit(context, name, r"token: \S+", f"token: {token}")
-    with record_fault(context, "delete_shared_token", "coordinators"):
-        for name in cluster.coordinators:
-            restart_with_edit(context, name, r" *worker_token_sha256: \S+\n", "")
-            wait_for_coordinators(context)
-
-
 def upgrade_cluster(context: Context, random: Random) -> None:
-    coordinators, is_from_0_2 = context.cluster.coordinators, context.record.previous_release == "0.2"
+    coordinators = context.cluster.coordinators
     faults = [*LEADER_FAULTS, pause_worker_across_elections, *(PUSH_FAULTS[:1] if context.record.mode == "git" else [])]
     context.load_ended.wait(STAGE_S)
     # The documented order is workers first. With real builds, old workers must also work under the new rules.
@@ -124,7 +96,7 @@ def upgrade_cluster(context: Context, random: Random) -> None:
                 wait_for_coordinators(context)
         start = time.time()
         if name in coordinators:
-            if is_from_0_2 and context.cluster.previous_executables.keys() & coordinators:
+            if context.cluster.previous_executables.keys() & coordinators:
                 request_new_rules(context, name)
             inject_each_fault("coordinators", faults, context, random)
         if context.load_ended.wait(STAGE_S):
@@ -132,8 +104,6 @@ def upgrade_cluster(context: Context, random: Random) -> None:
         record_stage(context, name, start)
     downgrade_follower(context)
     context.cluster.previous_executables["client"] = context.cluster.executable
-    if is_from_0_2:
-        replace_shared_token(context)
     start = time.time()
     context.load_ended.wait(STAGE_S)
     record_stage(context, "client", start)

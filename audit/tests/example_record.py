@@ -101,6 +101,7 @@ def add_builds(record: Record, events: list[Json]) -> None:
                 "build": build,
                 "job": "",
                 "change": head,
+                "members": [head],
                 "files": [FILES[change] for change in (*assumed, head)],
                 "has_token": False,
                 "exposures": [],
@@ -141,7 +142,7 @@ def create_record() -> Record:
     record.minority_outages = [{"start": 41.5, "end": 60, "isolated_nodes": [1]}]
     record.link_faults = [{"surviving_nodes": [0], "time": 0.5}]
     record.upgrade_stages = [{"node": "w", "start": 0, "end": 30}]
-    record.previous_release, record.upgrade_times = "0.2", {"coordinator-1": 1}
+    record.required_exits = [{"cause": "downgraded", "exit_status": 1}]
     record.restarts = [{"is_ready": True}]
     record.memberships = [{"expected_voters": ["coordinator-1"], "voters": ["coordinator-1"]}]
     record.revocation_times = {"w": 35}
@@ -259,13 +260,14 @@ def create_restored_record() -> Record:
         create_request(71, "read_restored_queue", "", 200, event_cursor=15, landing_pause={}, **PENDING_COUNTS),
         create_request(80, "read_old_cursor", "20", 410, code="cursor_expired"),
     ]
-    record.minority_outages, record.upgrade_stages, record.upgrade_times, record.previous_release = [], [], {}, ""
+    record.minority_outages, record.upgrade_stages = [], []
     funding: Json = {"head": "b", "kind": "probe", "assumes_landed": [], "assumes_not_landed": [], "worker": "v"}
     events = [
         *(event for event in record.event_logs[0] if event["time_s"] < 17),
         *(create_event(71, "build_finished", build=build, result="cancelled") for build, *_ in BUILDS),
         create_event(72, "session_opened", session="new", worker="v"),
         create_event(73, "change_landed", change="a", build="b0", mainline_index=0),
+        create_event(82, "changes_confirmed", changes=["b"], actor="admin"),
         create_event(83, "build_funded", build="b100", **funding),
         create_event(84, "build_finished", build="b100", result="lost"),
         *(create_event(90, "change_cancelled", change=name) for name in "bc"),

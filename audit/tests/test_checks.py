@@ -47,10 +47,6 @@ def add_quorum_loss(start: float, end: float) -> Mutation:
     return lambda record: record.quorum_losses.append({"start": start, "end": end})
 
 
-def set_upgrade_time(time_s: float) -> Mutation:
-    return lambda record: record.upgrade_times.update({"coordinator-1": time_s})
-
-
 def list_in_wrong_order(record: Record) -> None:
     changes = [{"id": change, "state": "pending"} for change in "bac"]
     record.requests.append(create_request(5, "list", "", 200, changes=changes))
@@ -70,6 +66,7 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
         edit_event(20, result="failed"),
         edit_event(10, assumes_landed=["b"]),
         edit_event(10, kind="probe"),
+        edit_event(10, head="b", members=["a", "b"]),
         move_b_ahead,
         insert_event(0.5, "change_accepted", change="unresolved", targets=["t"]),
     ],
@@ -91,6 +88,7 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.NO_QUORUM_PROGRESS: [add_quorum_loss(20.5, 25)],
     Promise.REFUTED: [
         lambda record: find_entry(record.event_logs[0], type="build_cancel_requested").update(time_s=33),
+        edit_event(11, members=["a", "b"], assumes_landed=[]),
         move_b_ahead,
     ],
     Promise.REFUND: [edit_activity("build_stopped", time_ms=17_000)],
@@ -101,7 +99,6 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
         fund_build(25, "b"),
         combine_mutations(*(fund_build(25, "b", build=f"b1{index}", kind="hedge") for index in range(4))),
         combine_mutations(*(fund_build(14, "c", build=f"b1{index}", kind="probe") for index in range(2))),
-        combine_mutations(fund_build(25, "b", kind="hedge"), set_upgrade_time(26)),
     ],
     Promise.BUILD_CONTENT: [edit_event(10, assumes_landed=["b"]), combine_mutations(stack_b_on_a, fund_build(14, "b"))],
     Promise.FRESH_READ: [edit_response("read_change", state="pending"), edit_request("read_change", status=404)],
@@ -153,7 +150,7 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.PINS: [lambda record: record.remaining_pins.append("pin-a"), lambda record: record.pins.pop("a")],
     Promise.TARGETS: [edit_event(1, targets=["other"])],
     Promise.PROCESS_LIFETIME: [edit_execution(end=20), edit_activity("build_stopped", time_ms=19_000)],
-    Promise.ENVIRONMENT: [edit_execution(has_token=True), edit_execution(change="b")],
+    Promise.ENVIRONMENT: [edit_execution(has_token=True), edit_execution(change="b"), edit_event(10, members=["c", "a"])],
     Promise.EXIT_STATUS: [edit_execution(exit_status=1)],
     Promise.BUILD_LOG: [edit_response("read_log", text="audit build b2.")],
     Promise.MIRROR_REPAIR: [lambda record: record.mirror_repairs[0].update(is_repaired=False)],
@@ -218,8 +215,6 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.JOB: [lambda record: record.jobs[0].update(exit_status=3), lambda record: record.jobs[0].update(url="")],
     Promise.MAX_JOBS: [lambda record: setattr(record, "max_jobs", 3)],
     Promise.RULES_VERSION: [
-        set_upgrade_time(19),
-        combine_mutations(lambda record: setattr(record, "previous_release", "0.3"), set_upgrade_time(45)),
         lambda record: record.requests.append(create_request(0, "new_rules", "", 200)),
         lambda record: record.required_exits.append({"cause": "downgraded", "exit_status": None}),
     ],
@@ -307,6 +302,10 @@ RESTORED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.RESTORE_PAUSE: [
         edit_request("read_restored_queue", response={"event_cursor": 0}),
         insert_event(70.5, "landing_begun", commit="m2", changes=["b"]),
+    ],
+    Promise.RESTORE_CONFIRMATION: [
+        edit_event(82, changes=["c"]),
+        insert_event(85, "landing_begun", commit="m2", changes=["c"]),
     ],
     Promise.RESTORE_CURSOR: [
         edit_request("read_old_cursor", status=200, response={"events": []}),

@@ -4,6 +4,8 @@
 The arguments are passed to `bazel query`.
 """
 
+from __future__ import annotations
+
 import posixpath
 import re
 import subprocess
@@ -14,6 +16,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+from graph_inputs import Inputs
 from recipe import find_reachable, print_graph
 
 # Toolchain resolution adds dependencies on these rules, which `bazel query` does not report.
@@ -28,6 +31,8 @@ RC_IMPORT = re.compile(r"^\s*(?:try-)?import\s+(?:%workspace%/)?(\S+)", re.MULTI
 # An input that Bazel cannot load may depend on any rule, so this target does.
 UNKNOWN_INPUT = "unknown-input"
 PARTIAL_RESULT_STATUS = 3
+# What Bazel loads under a fixed name, and the files of `is_global_file`, which get an owner if they are ignored.
+LOADED_FILE_PATTERNS = {"*", *(f"**/{name}" for name in ("BUILD", "BUILD.*", "WORKSPACE*", "*.bazel", "*.bzl", "*.scl", "*.bazelrc", "*.patch"))}
 # These override the options that an rc file sets for interactive queries.
 QUERY_OPTIONS = (
     "--output=xml --order_output=no --noconsistent_labels --norelative_locations --xml:line_numbers --noxml:default_values"
@@ -79,10 +84,13 @@ def find_labels(texts: Iterable[str]) -> set[str]:
     return {f"//{package}:{name or posixpath.basename(package)}" for package, name in matches}
 
 
+def list_rc_files() -> set[str]:
+    return find_reachable([".bazelrc"], lambda path: RC_IMPORT.findall(read_text(path)))
+
+
 def list_options() -> list[str]:
     """Returns the text of the rc files, and this script's arguments."""
-    rc_files = find_reachable([".bazelrc"], lambda path: RC_IMPORT.findall(read_text(path)))
-    return [*map(read_text, rc_files), *sys.argv[1:]]
+    return [*map(read_text, list_rc_files()), *sys.argv[1:]]
 
 
 def list_configured_paths() -> set[str]:
@@ -143,7 +151,14 @@ def list_successors(label: str, nodes: dict[str, ElementTree.Element]) -> set[st
     return labels & nodes.keys() | ({UNKNOWN_INPUT} if unknown_inputs else set())
 
 
-def read_targets() -> list[dict[str, object]]:
+def list_graph_inputs(global_paths: set[str]) -> Inputs:
+    """Any new or deleted file can match a glob."""
+    files = {path for path in global_paths | list_rc_files() if Path(path).is_file()}
+    return Inputs(contents=LOADED_FILE_PATTERNS | files, names={"**"})
+
+
+def read_graph() -> tuple[list[dict[str, object]], Inputs | None]:
+    """Returns the targets, and their inputs unless Bazel has failed to load one, which may be temporary."""
     nodes = run_query("//...:*")
     rules = {label for label, node in nodes.items() if node.tag in ("rule", "package-group")}
     external_inputs = {label for name in rules for label in list_external_inputs(nodes[name])}
@@ -176,8 +191,9 @@ def read_targets() -> list[dict[str, object]]:
         })
     if any(UNKNOWN_INPUT in labels for labels in successors.values()):
         targets.append({"name": UNKNOWN_INPUT, "paths": [], "dependencies": sorted(rules)})
-    return targets
+        return targets, None
+    return targets, list_graph_inputs(global_paths)
 
 
 if __name__ == "__main__":
-    print_graph(read_targets())
+    print_graph(*read_graph())

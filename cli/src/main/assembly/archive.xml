@@ -7,6 +7,12 @@
   <componentDescriptors>
     <componentDescriptor>program.xml</componentDescriptor>
   </componentDescriptors>
+  <files>
+    <file>
+      <source>${project.build.directory}/rocksdbjni-${rocksdb.version}.jar</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
+  </files>
   <fileSets>
     <fileSet>
       <directory>src/main/distribution/share</directory>

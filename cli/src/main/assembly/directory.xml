@@ -8,4 +8,13 @@
   <componentDescriptors>
     <componentDescriptor>program.xml</componentDescriptor>
   </componentDescriptors>
+  <dependencySets>
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>org.rocksdb:rocksdbjni</include>
+      </includes>
+    </dependencySet>
+  </dependencySets>
 </assembly>

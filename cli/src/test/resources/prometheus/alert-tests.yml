@@ -78,6 +78,26 @@ tests:
             exp_annotations:
               summary: A worker fails builds that pass on other workers. See 'mergeq workers'.
 
+  - name: remote_lost_commits
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_problem{job="mergeq-landing", instance="a", kind="remote_rolled_back"}', values: 1+0x40 }
+      - { series: 'mergeq_problem{job="mergeq-pin", instance="a", kind="commit_missing"}', values: 1+0x40 }
+      - { series: 'mergeq_problem{job="mergeq-recovered", instance="a", kind="remote_rolled_back"}', values: 1 0+0x39 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MergeqRemoteRolledBack
+        exp_alerts:
+          - exp_labels: { job: mergeq-landing, severity: critical }
+            exp_annotations:
+              summary: The git remote has moved back, so nothing lands. See 'mergeq status', then run 'mergeq rollback'.
+      - eval_time: 3m
+        alertname: MergeqCommitMissing
+        exp_alerts:
+          - exp_labels: { job: mergeq-pin, severity: warning }
+            exp_annotations:
+              summary: The git remote has lost the commit of a pending change, and no coordinator has it. See 'mergeq status'.
+
   - name: job_without_worker
     interval: 1m
     input_series:
@@ -91,6 +111,19 @@ tests:
             exp_annotations:
               summary: A required job has no worker with its labels. See 'mergeq status'.
 
+  - name: worker_cannot_build
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_problem{job="mergeq-failing", instance="a", kind="worker_disk_full"}', values: 1+0x40 }
+      - { series: 'mergeq_problem{job="mergeq-recovered", instance="a", kind="worker_cannot_fetch"}', values: 1 1 0+0x38 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MergeqWorkerCannotBuild
+        exp_alerts:
+          - exp_labels: { job: mergeq-failing, severity: warning }
+            exp_annotations:
+              summary: A worker cannot fetch commits, or its disk is full. See 'mergeq status'.
+
   - name: ci_unavailable
     interval: 1m
     input_series:
@@ -103,6 +136,19 @@ tests:
           - exp_labels: { job: mergeq-failing, severity: critical }
             exp_annotations:
               summary: The CI system accepts or starts no jobs. See 'mergeq status'.
+
+  - name: ci_run_stuck
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_problem{job="mergeq-failing", instance="a", kind="ci_run_stuck"}', values: 1+0x40 }
+      - { series: 'mergeq_problem{job="mergeq-recovered", instance="a", kind="ci_run_stuck"}', values: 1 1 0+0x38 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MergeqCiRunStuck
+        exp_alerts:
+          - exp_labels: { job: mergeq-failing, severity: warning }
+            exp_annotations:
+              summary: Runs on the team's CI do not start or end. See 'mergeq status' and 'mergeq ci runs'.
 
   - name: worker_token_revoked
     interval: 1m
@@ -143,6 +189,19 @@ tests:
             exp_annotations:
               summary: Polls of the code host fail, so pull requests may neither enter the queue nor land. See 'mergeq status'.
 
+  - name: pull_request_stuck
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_problem{job="mergeq-failing", instance="a", kind="pull_request_stuck"}', values: 1+0x40 }
+      - { series: 'mergeq_problem{job="mergeq-recovered", instance="a", kind="pull_request_stuck"}', values: 1 1 0+0x38 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MergeqPullRequestStuck
+        exp_alerts:
+          - exp_labels: { job: mergeq-failing, severity: warning }
+            exp_annotations:
+              summary: The code host's requests for a pull request keep failing. See 'mergeq status'.
+
   - name: target_graph_invalid
     interval: 1m
     input_series:
@@ -170,3 +229,26 @@ tests:
           - exp_labels: { job: mergeq-leader, severity: warning }
             exp_annotations:
               summary: The planner is more than 10 s behind the queue, so builds start late. Check the leader's CPU and heap.
+
+  - name: other queues
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_ready{job="mergeq-stalled", instance="a"}', values: 1+0x40 }
+      - { series: 'mergeq_other_queues{job="mergeq-stalled", instance="a", condition="stalled"}', values: 2+0x40 }
+      - { series: 'mergeq_ready{job="mergeq-mainline_broken", instance="a"}', values: 1+0x40 }
+      - { series: 'mergeq_other_queues{job="mergeq-mainline_broken", instance="a", condition="mainline_broken"}', values: 2+0x40 }
+      - { series: 'mergeq_ready{job="mergeq-paused", instance="a"}', values: 1+0x40 }
+      - { series: 'mergeq_other_queues{job="mergeq-paused", instance="a", condition="paused"}', values: 2+0x40 }
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MergeqOtherQueueStalled
+        exp_alerts:
+          - exp_labels: { job: mergeq-stalled, severity: critical }
+            exp_annotations:
+              summary: In a queue other than default, a change has waited for an hour, and nothing has landed for 30 minutes. See 'mergeq queue list --active'.
+      - eval_time: 10m
+        alertname: MergeqOtherMainlineBroken
+        exp_alerts:
+          - exp_labels: { job: mergeq-mainline_broken, severity: critical }
+            exp_annotations:
+              summary: The mainline of a queue other than default fails to build. See 'mergeq queue list --active'.

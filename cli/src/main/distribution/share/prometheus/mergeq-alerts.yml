@@ -31,6 +31,22 @@ groups:
         annotations:
           summary: The mainline fails to build. See 'mergeq status' for the log and the probable cause.
 
+      - alert: MergeqOtherQueueStalled
+        expr: max by (job) (mergeq_other_queues{condition="stalled"} and ignoring (condition) mergeq_ready == 1) > 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: In a queue other than default, a change has waited for an hour, and nothing has landed for 30 minutes. See 'mergeq queue list --active'.
+
+      - alert: MergeqOtherMainlineBroken
+        expr: max by (job) (mergeq_other_queues{condition="mainline_broken"} and ignoring (condition) mergeq_ready == 1) > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: The mainline of a queue other than default fails to build. See 'mergeq queue list --active'.
+
       - alert: MergeqWorkerQuarantined
         expr: max by (job) (mergeq_workers_quarantined and mergeq_ready == 1) > 0
         for: 1m
@@ -55,6 +71,22 @@ groups:
         annotations:
           summary: A required job has no worker with its labels. See 'mergeq status'.
 
+      - alert: MergeqRemoteRolledBack
+        expr: max by (job) (mergeq_problem{kind="remote_rolled_back"}) == 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: The git remote has moved back, so nothing lands. See 'mergeq status', then run 'mergeq rollback'.
+
+      - alert: MergeqCommitMissing
+        expr: max by (job) (mergeq_problem{kind="commit_missing"}) == 1
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: The git remote has lost the commit of a pending change, and no coordinator has it. See 'mergeq status'.
+
       - alert: MergeqCiUnavailable
         expr: max by (job) (mergeq_problem{kind="ci_unavailable"}) == 1
         for: 2m
@@ -63,6 +95,14 @@ groups:
         annotations:
           summary: The CI system accepts or starts no jobs. See 'mergeq status'.
 
+      - alert: MergeqCiRunStuck
+        expr: max by (job) (mergeq_problem{kind="ci_run_stuck"}) == 1
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: Runs on the team's CI do not start or end. See 'mergeq status' and 'mergeq ci runs'.
+
       - alert: MergeqWorkerTokenRevoked
         expr: max by (job) (mergeq_problem{kind="worker_token_revoked"}) == 1
         for: 2m
@@ -70,6 +110,14 @@ groups:
           severity: warning
         annotations:
           summary: A worker or CI job cannot connect, because its token is revoked. See 'mergeq status'.
+
+      - alert: MergeqWorkerCannotBuild
+        expr: max by (job) (mergeq_problem{kind=~"worker_cannot_fetch|worker_disk_full"}) == 1
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: A worker cannot fetch commits, or its disk is full. See 'mergeq status'.
 
       - alert: MergeqCredentialsFileInvalid
         expr: max by (job) (mergeq_problem{kind="credentials_file_invalid"}) == 1
@@ -86,6 +134,14 @@ groups:
           severity: critical
         annotations:
           summary: Polls of the code host fail, so pull requests may neither enter the queue nor land. See 'mergeq status'.
+
+      - alert: MergeqPullRequestStuck
+        expr: max by (job) (mergeq_problem{kind="pull_request_stuck"}) == 1
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: The code host's requests for a pull request keep failing. See 'mergeq status'.
 
       - alert: MergeqTargetGraphInvalid
         expr: max by (job) (mergeq_problem{kind="target_graph_invalid"}) == 1

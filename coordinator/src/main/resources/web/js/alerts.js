@@ -32,6 +32,11 @@ export function createQueueAlerts(queue) {
         "warning",
         `${pause.actor} paused landing${pause.allow_urgent ? ", except for urgent changes," : ""} on ${formatDateTime(pause.paused_at_ms)}: ${pause.reason}`,
       ),
+    queue.unconfirmed_count > 0 &&
+      createBanner(
+        "warning",
+        `Changes that are held since a restore or a recovery: ${queue.unconfirmed_count}. If yours should still land, run "mergeq confirm ID". Otherwise cancel it.`,
+      ),
     breakage && createBanner("failed", describeBreakage(breakage), mainline.commit && createLogButton(breakage.build)),
     outage &&
       createBanner(
@@ -40,7 +45,9 @@ export function createQueueAlerts(queue) {
         mainline?.commit && createLogButton(outage.build),
       ),
     mainline?.remote_error && createBanner("failed", `The git remote fails: ${mainline.remote_error}`),
-    usable_slot_count < Math.max(1, budget) && createBanner("warning", describeCapacityShortage(queue)),
+    !queue.uses_team_ci &&
+      usable_slot_count < Math.max(1, budget) &&
+      createBanner("warning", describeCapacityShortage(queue)),
     budget === 0 && createBanner("warning", "The budget is 0, so no build can start."),
   ];
 }

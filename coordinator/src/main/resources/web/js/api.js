@@ -49,4 +49,5 @@ export const postJson = (path, body = {}, parameters = {}) =>
   sendRequest(`v1/${path}`, { parameters, body, token: getSessionToken() });
 
 /** Applies a control, unless its setting has changed since `queue`, the summary that the user saw, was read. */
-export const postControl = (path, queue, body) => postJson(path, body, { control_version: queue.control_version });
+export const postControl = (path, queue, body, parameters = {}) =>
+  postJson(path, body, { control_version: queue.control_version, ...parameters });

@@ -2,6 +2,7 @@
 
 import { createElement } from "./dom.js";
 import { formatChangePath, formatCount, formatEnum } from "./format.js";
+import { formatRoute, getSelectedQueue } from "./routes.js";
 
 const MAX_VISIBLE_ITEMS = 5;
 const MAX_COLLAPSED_ITEMS = 200;
@@ -17,8 +18,9 @@ export const createButton = (label, onclick, disabled = false) =>
   createElement("button", { type: "button", onclick, disabled }, label);
 export const createChangeLink = (id) => createElement("a", { href: `#/${formatChangePath(id)}` }, id);
 
-export const createTargetLink = (target) =>
-  createElement("a", { href: `#/?${new URLSearchParams({ target })}` }, target);
+export const createTargetLink = (target, queue = getSelectedQueue()) =>
+  createElement("a", { href: formatRoute("#/", queue, [["target", target]]) }, target);
+export const createQueueLink = (name, path = "#/") => createElement("a", { href: formatRoute(path, name) }, name);
 
 /** Creates a link to another site, or only its text if `url` is not an HTTP URL. */
 export const createExternalLink = (url, text) =>
@@ -33,7 +35,10 @@ export function createMetric(label, value, detail) {
 }
 
 export function createChangeBadges(change) {
-  return [createBadge(change.hold_reason ? "held" : change.state), change.urgent && createBadge("urgent")];
+  return [
+    createBadge(change.hold_reason ? "held" : change.state),
+    change.urgent ? createBadge("urgent") : change.priority === "low" && createBadge("low_priority"),
+  ];
 }
 
 function createCell(heading, content) {

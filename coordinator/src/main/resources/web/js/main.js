@@ -3,10 +3,12 @@
 import { getJson, sendRequest } from "./api.js";
 import { closeDialog, showNotification } from "./dialogs.js";
 import { formatChangePath, formatSentence } from "./format.js";
+import { DEFAULT_QUEUE, formatRoute, getSelectedQueue } from "./routes.js";
 import { getSessionToken, setSessionToken } from "./session.js";
 import { createChangeView } from "./views/change.js";
 import { createClusterView } from "./views/cluster.js";
 import { createQueueView } from "./views/queue.js";
+import { createQueueListView, renderQueueSelector } from "./views/queues.js";
 import { createSignInForm, redeemSignInCode, takeSavedRoute } from "./views/sign-in.js";
 
 const POLL_INTERVAL_MS = 2000;
@@ -17,6 +19,7 @@ const main = document.querySelector("main");
 const navigation = document.querySelector("nav");
 const connectionAlert = document.querySelector("#connection");
 
+const queueSelector = document.querySelector("#queue-selector");
 let user;
 let view;
 let pollTimer;
@@ -29,7 +32,29 @@ function createView() {
     const encodedId = location.hash.slice(CHANGE_PREFIX.length).replace(/[+&]/g, encodeURIComponent);
     return createChangeView(new URLSearchParams(`id=${encodedId}`).get("id"), user);
   }
-  return location.hash === "#/cluster" ? createClusterView(user) : createQueueView();
+  if (getRoutePath() === "#/queues") {
+    return createQueueListView();
+  }
+  return getRoutePath() === "#/cluster" ? createClusterView(user) : createQueueView();
+}
+
+const getRoutePath = () => location.hash.split("?")[0] || "#/";
+
+/** Shows the list of queues and the selector, unless the user may read only the default queue. */
+async function renderQueueNavigation(shownView) {
+  // The view's own request reports a failure.
+  const { queues } = await getJson("queues").catch(() => ({}));
+  if (!queues || view !== shownView) {
+    return;
+  }
+  const names = queues.map(({ name }) => name);
+  const hasChoice = names.some((name) => name !== DEFAULT_QUEUE);
+  navigation.querySelector("a").hidden = !hasChoice;
+  queueSelector.hidden = !hasChoice || !["#/", "#/cluster"].includes(getRoutePath());
+  renderQueueSelector(queueSelector, queues);
+  if (!queueSelector.hidden && getSelectedQueue() === DEFAULT_QUEUE && !names.includes(DEFAULT_QUEUE)) {
+    location.replace(getRoutePath() === "#/" ? "#/queues" : formatRoute(getRoutePath(), names[0]));
+  }
 }
 
 function showView() {
@@ -37,8 +62,12 @@ function showView() {
   view = createView();
   document.title = `${view.title} · mergeq`;
   document.querySelector("#user").textContent = user.name;
-  const route = location.hash.split("?")[0] || "#/";
-  navigation.querySelectorAll("a").forEach((link) => link.setAttribute("aria-current", link.hash === route && "page"));
+  for (const link of navigation.querySelectorAll("a")) {
+    const path = link.hash.split("?")[0];
+    link.setAttribute("href", formatRoute(path, getSelectedQueue()));
+    link.setAttribute("aria-current", path === getRoutePath() && "page");
+  }
+  renderQueueNavigation(view);
   navigation.hidden = false;
   main.replaceChildren(view.element);
 }
@@ -49,6 +78,7 @@ function resetPage(...content) {
   refreshId++;
   clearTimeout(pollTimer);
   user = view = undefined;
+  queueSelector.replaceChildren();
   navigation.hidden = connectionAlert.hidden = true;
   main.replaceChildren(...content);
 }

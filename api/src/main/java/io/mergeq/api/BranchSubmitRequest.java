@@ -4,14 +4,18 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A branch of the cluster's repository to add to the queue.
+ * A branch of a queue's repository to add to that queue.
  *
  * @param id chosen by the client; a repeated submission with the same id, ref and commit has no effect
  * @param ref a branch name, or a full name that starts with {@code refs/}
  * @param expectedCommit the full id of the commit that {@code ref} must name; absent for any commit
+ * @param priority absent for normal, or what the queue's rule on the author says
  */
 public record BranchSubmitRequest(
-        String id, String ref, @Nullable String expectedCommit) {
+        String id,
+        String ref,
+        @Nullable String expectedCommit,
+        @Nullable ChangePriority priority) {
     private static final int MAX_REF_LENGTH = 1_000;
 
     /** Finds a violation of the rules of git-check-ref-format. */
@@ -32,5 +36,9 @@ public record BranchSubmitRequest(
 
     public BranchSubmitRequest(String id, String ref) {
         this(id, ref, null);
+    }
+
+    public BranchSubmitRequest(String id, String ref, @Nullable String expectedCommit) {
+        this(id, ref, expectedCommit, null);
     }
 }

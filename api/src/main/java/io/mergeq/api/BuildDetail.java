@@ -6,9 +6,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * One build of a change. {@code result} and {@code finishedAtMs} are absent while it holds its slot.
  *
+ * @param failedTests the first 32, also of a running or passed build; absent if there are none
  * @param hintedChanges the changes that modified the files which the errors name, the most probable cause first; absent
  *     if there are none
  * @param jobs absent unless the build consists of required jobs
+ * @param members the changes that a group tests, including this one; absent for a build of this change alone
+ * @param reusedPasses absent unless the build skips targets
  */
 public record BuildDetail(
         String id,
@@ -24,9 +27,12 @@ public record BuildDetail(
         @Nullable Long finishedAtMs,
         @Nullable Result result,
         List<String> failedTargets,
+        @Nullable List<FailedTestDetail> failedTests,
         @Nullable List<String> hintedChanges,
         @Nullable Cancellation cancelReason,
-        @Nullable List<JobDetail> jobs) {
+        @Nullable List<JobDetail> jobs,
+        @Nullable List<String> members,
+        @Nullable List<ReusedPass> reusedPasses) {
     /** The purpose of a build. */
     public enum Kind {
         SPECULATIVE,

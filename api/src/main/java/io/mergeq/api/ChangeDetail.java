@@ -6,20 +6,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * One change. It never holds the executor's payload.
  *
+ * @param queue absent from releases up to 0.5
  * @param holdReason absent unless the change is held
  * @param sequence the index in acceptance order
+ * @param priority absent unless it is low
  * @param submitter the user who submitted the change
  * @param branch absent for a simulated change
  * @param dependencies the unresolved dependencies in queue order; an explanation lists only the nearest
  * @param builds the retained builds in funding order; for a final change, as they were when it became final
  * @param verdict absent while the change is pending
+ * @param qualifiedAtMs when its latency started, if it waited for its target analysis or is a pull request; otherwise {@code acceptedAtMs} applies
  */
 public record ChangeDetail(
         String id,
+        @Nullable String queue,
         ChangeState state,
         @Nullable Hold holdReason,
         long sequence,
         boolean urgent,
+        @Nullable ChangePriority priority,
         String author,
         String submitter,
         String title,
@@ -28,8 +33,14 @@ public record ChangeDetail(
         @Nullable String parent,
         @Nullable BranchDetail branch,
         long acceptedAtMs,
+        @Nullable Long qualifiedAtMs,
         @Nullable Long resolvedAtMs,
         int dependencyCount,
         List<String> dependencies,
         List<BuildDetail> builds,
-        @Nullable VerdictDetail verdict) {}
+        @Nullable VerdictDetail verdict) {
+    /** Returns the time from which its latency counts. */
+    public long computeStartMs() {
+        return qualifiedAtMs == null ? acceptedAtMs : qualifiedAtMs;
+    }
+}

@@ -1,5 +1,7 @@
 package io.mergeq.api;
 
+import io.mergeq.core.model.FailedTest;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code POST} route of each operator control, and its request body. */
@@ -7,6 +9,9 @@ public enum ControlEndpoint {
     PAUSE("/v1/queue/pause", "pauseLanding", "Pause landing", PauseRequest.class),
     RESUME("/v1/queue/resume", "resumeLanding", "Resume landing", null),
     BUDGET("/v1/queue/budget", "setBudget", "Set the budget", BudgetRequest.class),
+    ROLLBACK("/v1/queue/rollback", "resolveRollback", "Resolve a rollback of the git remote", RollbackRequest.class),
+    QUARANTINE("/v1/queue/quarantine", "quarantineTest", "Quarantine a test", QuarantineRequest.class),
+    END_QUARANTINE("/v1/queue/end-quarantine", "endQuarantine", "End a test's quarantine", EndQuarantineRequest.class),
     DRAIN("/v1/workers/{name}/drain", "drainWorker", "Give a worker no new builds", null),
     UNDRAIN("/v1/workers/{name}/undrain", "undrainWorker", "Give a worker builds again", null),
     URGENCY("/v1/changes/{id}/urgency", "setUrgency", "Set a change's urgency", UrgencyRequest.class);
@@ -41,6 +46,46 @@ public enum ControlEndpoint {
         }
     }
 
+    /** A decision on the rollback to {@code remoteCommit}, which {@link MainlineStatus.Rollback} names. */
+    public record RollbackRequest(
+            String remoteCommit,
+            MainlineStatus.RollbackAction action,
+            @Nullable String mainlineCommit) {
+        public RollbackRequest {
+            if (mainlineCommit != null) {
+                TextChecks.checkId("mainline_commit", mainlineCommit);
+            }
+            TextChecks.checkId("remote_commit", remoteCommit);
+            if (action == null) {
+                throw ApiException.forField("action", "is required");
+            }
+        }
+    }
+
+    /** A request that the commands of the builds which are funded before {@code untilMs} ignore the failures of {@code test}. */
+    public record QuarantineRequest(
+            String test, Long untilMs, @Nullable String reason) {
+        public QuarantineRequest {
+            checkTestName(test);
+            if (untilMs == null || untilMs > MAX_TIME_MS) {
+                throw ApiException.forField(
+                        "until_ms", untilMs == null ? "is required" : "must be before the year 10000, got " + untilMs);
+            }
+            if (reason != null) {
+                TextChecks.checkText("reason", reason, ApiLimits.MAX_TITLE_LENGTH);
+            }
+        }
+    }
+
+    public record EndQuarantineRequest(String test) {
+        public EndQuarantineRequest {
+            checkTestName(test);
+        }
+    }
+
+    private static final long MAX_TIME_MS =
+            Instant.parse("9999-12-31T23:59:59Z").toEpochMilli();
+
     public final String path;
     public final String operationId;
     public final String summary;
@@ -51,5 +96,18 @@ public enum ControlEndpoint {
         this.operationId = operationId;
         this.summary = summary;
         this.requestType = requestType;
+    }
+
+    /** Returns whether the query parameter {@code queue} selects what the control applies to. */
+    public boolean hasQueueParameter() {
+        return this == PAUSE || this == RESUME || this == ROLLBACK || this == QUARANTINE || this == END_QUARANTINE;
+    }
+
+    /** No report yields another name, and a line break would add a further name to a build's list. */
+    private static void checkTestName(String test) {
+        TextChecks.checkLine("test", test, FailedTest.MAX_NAME_LENGTH);
+        if (test.startsWith(" ") || test.endsWith(" ")) {
+            throw ApiException.forField("test", "must not start or end with a space");
+        }
     }
 }

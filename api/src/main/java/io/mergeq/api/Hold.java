@@ -9,7 +9,11 @@ public enum Hold {
     PARENT_HELD("its parent is held"),
     GRAPH_EXTENDED("a direct push extended the build graph"),
     SUSPECTED("it probably causes failed builds, and must not delay other changes until that is proven"),
-    PREREQUISITE_HELD("its builds fail, and it may need an earlier change that is held");
+    PREREQUISITE_HELD("its builds fail, and it may need an earlier change that is held"),
+    UNCONFIRMED("a restore or a recovery may have lost its cancellation"),
+    COMMIT_MISSING("the git remote has lost its commit, so its branch must be pushed again"),
+    UNVERIFIED("the queue is overloaded, and tests each change outside the queue before it lands in a group"),
+    DEFERRED("it has a low priority, and other changes need the slots");
 
     private final String description;
 

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * One required job of a build.
  *
  * @param run the id of the job's log; absent, like {@code worker}, until the job has a slot
- * @param jobUrl the page of the CI job that ran it, once it has finished
+ * @param jobUrl the page of the CI job that runs it. For a launcher's job, it is absent until that has finished
  */
 public record JobDetail(
         String name,

@@ -1,7 +1,6 @@
 package io.mergeq.api;
 
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +25,6 @@ public record QueueStatistics(
         List<TargetCost> targetCosts,
         long allTargetsCount,
         List<AllTargetsCause> allTargetsCauses) {
-    /** A coordinator of release 0.3 omits some of the lists. */
-    public QueueStatistics {
-        waitingTimes = Objects.requireNonNullElse(waitingTimes, List.of());
-        targetCosts = Objects.requireNonNullElse(targetCosts, List.of());
-        allTargetsCauses = Objects.requireNonNullElse(allTargetsCauses, List.of());
-    }
 
     /** What a landed change waited for. Each instant counts for the first cause that applies. */
     public enum WaitCause {
@@ -43,7 +36,7 @@ public record QueueStatistics(
         FAILED_BUILDS,
         /** Another build was running, such as one with a wrong assumption or a confirmation. */
         OTHER_BUILDS,
-        /** Before its landing build, it had no slot or was held. */
+        /** Before its landing build, it had no slot, was held, or waited for its target analysis. */
         NO_BUILD,
         /** It waited for the push, or for the end of a pause. */
         PUSH_OR_PAUSE

@@ -1,18 +1,22 @@
 package io.mergeq.api;
 
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The size of the queue and the use of its budget.
+ * The size of a queue, or the sums of several, and the use of the cluster's budget.
  *
+ * @param queue as the request named it; absent from releases up to 0.5
+ * @param queueCount the queues that the user may read; absent until every coordinator knows queues
+ * @param queueSlotCount the slots that the builds of {@code queue} hold
  * @param timeMs the time of the latest command, on the leader's clock
+ * @param unconfirmedCount the pending changes that are held after a restore or a recovery until somebody confirms them
  * @param budget the requested bound on running plus cancelling builds
  * @param effectiveBudget exceeds {@code budget} until the builds funded under a higher one have stopped
  * @param controlVersion the number of control requests applied
  * @param workerSlotCount the slots of all open worker sessions
  * @param usableSlotCount the slots of the workers that are not drained, suspected or quarantined
+ * @param usesTeamCi true if a required job runs on the team's CI, and so needs no worker; otherwise absent
  * @param landingPause absent unless landing is paused
  * @param mainline absent without a repository, unless the mainline is broken
  * @param outage absent unless the builds of unrelated changes fail
@@ -20,8 +24,12 @@ import org.jspecify.annotations.Nullable;
  * @param eventCursor the cursor from which the event log holds exactly what happened after this summary
  */
 public record QueueSummary(
+        @Nullable String queue,
+        @Nullable Integer queueCount,
+        @Nullable Integer queueSlotCount,
         long timeMs,
         int pendingCount,
+        int unconfirmedCount,
         long landedCount,
         long failedCount,
         long cancelledCount,
@@ -34,15 +42,12 @@ public record QueueSummary(
         int quarantinedWorkerCount,
         long workerSlotCount,
         long usableSlotCount,
+        @Nullable Boolean usesTeamCi,
         @Nullable Pause landingPause,
         @Nullable MainlineStatus mainline,
         @Nullable FaultStatus outage,
         List<HealthProblem> problems,
         long eventCursor) {
-    /** A coordinator of release 0.3 omits {@code problems}. */
-    public QueueSummary {
-        problems = Objects.requireNonNullElse(problems, List.of());
-    }
 
     /** An operator's request that nothing lands, except urgent changes and their stack ancestors if {@code allowUrgent}. */
     public record Pause(String actor, String reason, long pausedAtMs, boolean allowUrgent) {}

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param id chosen by the client; a repeated submission with the same id and content has no effect
  * @param author null for the authenticated user
  * @param parent the id of the change that this one is stacked on
+ * @param priority absent for normal, or what the queue's rule on the author says
  */
 public record SubmitRequest(
         String id,
@@ -18,7 +19,19 @@ public record SubmitRequest(
         List<String> targets,
         int linesChanged,
         @Nullable String parent,
-        SimulationSpec simulation) {
+        SimulationSpec simulation,
+        @Nullable ChangePriority priority) {
+    public SubmitRequest(
+            String id,
+            @Nullable String author,
+            @Nullable String title,
+            List<String> targets,
+            int linesChanged,
+            @Nullable String parent,
+            SimulationSpec simulation) {
+        this(id, author, title, targets, linesChanged, parent, simulation, null);
+    }
+
     public SubmitRequest {
         TextChecks.checkId("id", id);
         if (parent != null) {

@@ -1,6 +1,7 @@
 package io.mergeq.api;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Checks of the text in a request. Each throws an {@link ApiException} that names {@code field}. */
@@ -9,13 +10,29 @@ public final class TextChecks {
 
     /** Checks that {@code id} survives percent-encoding as one URL path segment, and is printable. */
     public static void checkId(String field, String id) {
-        checkName(field, id, ApiLimits.MAX_ID_LENGTH);
+        checkLine(field, id, ApiLimits.MAX_ID_LENGTH);
         if (id.equals(".") || id.equals("..")) {
             throw ApiException.forField(field, "must not be '.' or '..'");
         }
-        if (id.chars().anyMatch(Character::isISOControl)) {
+    }
+
+    /** Checks that {@code text} has no control character, in addition to {@link #checkName}. */
+    public static void checkLine(String field, String text, int maxLength) {
+        checkName(field, text, maxLength);
+        if (text.chars().anyMatch(Character::isISOControl)) {
             throw ApiException.forField(field, "must not contain control characters");
         }
+    }
+
+    /** Returns a copy of the ids of one batch. */
+    public static List<String> checkIds(String field, @Nullable List<String> ids) {
+        if (ids == null || ids.isEmpty() || ids.size() > ApiLimits.MAX_BATCH_SIZE) {
+            throw ApiException.forField(field, "must have from 1 to " + ApiLimits.MAX_BATCH_SIZE + " elements");
+        }
+        for (int index = 0; index < ids.size(); index++) {
+            checkId(field + "[" + index + "]", ids.get(index));
+        }
+        return List.copyOf(ids);
     }
 
     /** Checks that {@code name} is present and not blank, in addition to {@link #checkText}. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param conflictsWith the change that this one probably fails together with. It is an estimate
  * @param conflictCandidates up to 5 changes that this one may fail together with, most likely first
  * @param actor the principal that cancelled the change
+ * @param lost is true if the change landed, but a rollback of the git remote has removed it
  */
 public record VerdictDetail(
         String message,
@@ -22,7 +23,8 @@ public record VerdictDetail(
         @Nullable String target,
         @Nullable String conflictsWith,
         @Nullable List<String> conflictCandidates,
-        @Nullable String actor) {
+        @Nullable String actor,
+        @Nullable Boolean lost) {
     /** Why a change failed. */
     public enum Reason {
         BUILD_FAILED,
@@ -33,6 +35,21 @@ public record VerdictDetail(
         PUSH_REJECTED,
         INVALID_TARGET_GRAPH,
         INVALID_JOB_FILE
+    }
+
+    /** Returns a copy for a landing that the remote has lost. {@code remedy} says what happens next. */
+    public VerdictDetail withLoss(String remedy) {
+        return new VerdictDetail(
+                message + ", but the git remote has lost that commit; " + remedy,
+                build,
+                mainlineIndex,
+                commit,
+                reason,
+                target,
+                conflictsWith,
+                conflictCandidates,
+                actor,
+                true);
     }
 
     /** Returns {@code message}, followed by the changes that are involved in a conflict. */

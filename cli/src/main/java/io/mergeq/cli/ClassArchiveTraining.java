@@ -17,6 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +29,7 @@ public final class ClassArchiveTraining {
     /** Has the fields of each response that the commands print. The client ignores those of other responses. */
     private static final String RESPONSE = """
             {"id": "a", "state": "pending", "title": "", "targets": [], "dependencies": [], "pending_count": 1,
+             "problems": [],
              "changes": [{"id": "a", "state": "pending"}],
              "builds": [{"id": "b1", "kind": "probe", "state": "running", "worker": "w", "failed_targets": [],
                          "assumes_landed": [], "assumes_not_landed": []}]}
@@ -41,7 +44,12 @@ public final class ClassArchiveTraining {
 
     private ClassArchiveTraining() {}
 
-    public static void main(String[] unused) throws IOException {
+    public static void main(String[] unused) throws IOException, ExecutionException, InterruptedException {
+        for (Future<?> task : ClientPreloader.startPreloading()) {
+            task.get();
+        }
+        // Commands read MERGEQ_CONFIG unless they have --config.
+        var unusedVariables = System.getenv();
         Path configFile = Files.createTempFile("mergeq-training", ".yaml");
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", ClassArchiveTraining::sendResponse);

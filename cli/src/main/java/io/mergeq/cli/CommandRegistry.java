@@ -29,20 +29,26 @@ final class CommandRegistry {
         CLASS_NAMES.put("explain", "client.ExplainCommand");
         CLASS_NAMES.put("list", "client.ListCommand");
         CLASS_NAMES.put("statistics", "client.StatisticsCommand");
+        CLASS_NAMES.put("tests", "client.TestsCommand");
         CLASS_NAMES.put("shadow-report", "client.ShadowReportCommand");
         CLASS_NAMES.put("web", "client.WebCommand");
         CLASS_NAMES.put("logs", "client.LogsCommand");
         CLASS_NAMES.put("cancel", "client.CancelCommand");
+        CLASS_NAMES.put("confirm", "client.ConfirmCommand");
+        CLASS_NAMES.put("ci", "client.CiCommand");
         CLASS_NAMES.put("replay", "replay.ReplayCommand");
 
         // Verification
         CLASS_NAMES.put("verify", "verify.VerifyCommand");
 
         // Operation
+        CLASS_NAMES.put("queue", "client.QueueCommand");
         CLASS_NAMES.put("pause", "client.PauseCommand");
         CLASS_NAMES.put("resume", "client.ResumeCommand");
         CLASS_NAMES.put("budget", "client.BudgetCommand");
         CLASS_NAMES.put("urgent", "client.UrgentCommand");
+        CLASS_NAMES.put("quarantine", "client.QuarantineCommand");
+        CLASS_NAMES.put("rollback", "client.RollbackCommand");
         CLASS_NAMES.put("drain", "client.DrainCommand");
         CLASS_NAMES.put("undrain", "client.UndrainCommand");
         CLASS_NAMES.put("workers", "client.WorkersCommand");

@@ -2,6 +2,7 @@ package io.mergeq.cli;
 
 import io.mergeq.config.HostPort;
 import io.mergeq.config.SandboxConfig;
+import io.mergeq.config.User;
 import io.mergeq.config.Values;
 import io.mergeq.planner.Policy;
 import java.nio.file.Path;
@@ -78,24 +79,35 @@ public final class Converters {
     /** Converts an age, a date in UTC or an ISO 8601 instant to milliseconds since the Unix epoch. */
     public static final class PastTimeMs extends ParsingConverter<Long> {
         PastTimeMs() {
-            super(text -> Math.max(0, parseTime(text).toEpochMilli()));
+            super(text -> parseTimeMs(text, Instant.now()::minus, "an age"));
         }
+    }
 
-        private static Instant parseTime(String text) {
-            try {
-                if (text.contains("-")) {
-                    return text.contains("T")
-                            ? OffsetDateTime.parse(text).toInstant()
-                            : LocalDate.parse(text).atStartOfDay(ZoneOffset.UTC).toInstant();
-                }
-                return Instant.now()
-                        .minus(text.matches("\\d{1,5}d") ? Duration.parse("P" + text) : Values.parseDuration(text));
-            } catch (DateTimeException | IllegalArgumentException e) {
-                throw new IllegalArgumentException(
-                        "must be an age such as 90m, 12h or 7d, a date such as 2027-01-31, or a time such as 2027-01-31T09:00Z, but was '"
-                                + text + "'",
-                        e);
+    /** Parses a duration from now, a date in UTC or a time with an offset. */
+    public static final class FutureTimeMs extends ParsingConverter<Long> {
+        FutureTimeMs() {
+            super(text -> parseTimeMs(text, Instant.now()::plus, "a duration"));
+        }
+    }
+
+    private static long parseTimeMs(String text, Function<Duration, Instant> resolveDuration, String durationName) {
+        try {
+            Instant time;
+            if (text.contains("-")) {
+                time = text.contains("T")
+                        ? OffsetDateTime.parse(text).toInstant()
+                        : LocalDate.parse(text).atStartOfDay(ZoneOffset.UTC).toInstant();
+            } else {
+                time = resolveDuration.apply(
+                        text.matches("\\d{1,5}d") ? Duration.parse("P" + text) : Values.parseDuration(text));
             }
+            return Math.max(0, time.toEpochMilli());
+        } catch (DateTimeException | IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "must be " + durationName
+                            + " such as 90m, 12h or 7d, a date such as 2027-01-31, or a time such as 2027-01-31T09:00Z, but was '"
+                            + text + "'",
+                    e);
         }
     }
 
@@ -108,6 +120,13 @@ public final class Converters {
     public static final class RepositoryUrl extends ParsingConverter<String> {
         RepositoryUrl() {
             super(text -> Values.parseRepositoryUrl(text, Path.of("")));
+        }
+    }
+
+    /** Parses an element of a user's repositories. */
+    public static final class GrantedRepository extends ParsingConverter<String> {
+        GrantedRepository() {
+            super(User::parseRepository);
         }
     }
 

@@ -54,7 +54,7 @@ public final class Main {
     public static CommandLine configureCommandLine(CommandLine root) {
         ErrorHandler errorHandler = new ErrorHandler();
         return root.setExpandAtFiles(false)
-                .setExecutionStrategy(Main::executeCommand)
+                .setExecutionStrategy(new ExecutionStrategy())
                 .setPosixClusteredShortOptionsAllowed(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
@@ -63,6 +63,14 @@ public final class Main {
                 .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
                 .setParameterExceptionHandler(errorHandler)
                 .setExecutionExceptionHandler(errorHandler);
+    }
+
+    /** A lambda cannot be archived if its interface targets Java 5, as those of picocli do. */
+    private static final class ExecutionStrategy implements CommandLine.IExecutionStrategy {
+        @Override
+        public int execute(CommandLine.ParseResult parsed) {
+            return executeCommand(parsed);
+        }
     }
 
     private static int executeCommand(CommandLine.ParseResult parsed) {

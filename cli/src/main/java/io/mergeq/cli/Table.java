@@ -2,6 +2,7 @@ package io.mergeq.cli;
 
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -15,6 +16,7 @@ public final class Table {
 
     private final List<List<String>> rows = new ArrayList<>();
     private final int[] columnWidths;
+    private final BitSet hiddenColumns = new BitSet();
 
     public Table(String... headers) {
         columnWidths = new int[headers.length];
@@ -36,10 +38,16 @@ public final class Table {
         return this;
     }
 
+    public void hideColumn(String header) {
+        hiddenColumns.set(rows.get(0).indexOf(header));
+    }
+
     public void printRows(PrintWriter writer) {
         for (List<String> row : rows) {
             StringBuilder line = new StringBuilder();
-            for (int column = 0; column < row.size(); column++) {
+            for (int column = hiddenColumns.nextClearBit(0);
+                    column < row.size();
+                    column = hiddenColumns.nextClearBit(column + 1)) {
                 String text = row.get(column);
                 line.append(text)
                         .append(" ".repeat(columnWidths[column] - getDisplayWidth(text)))

@@ -1,6 +1,7 @@
 package io.mergeq.cli;
 
 import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.properties.CanBeAnnotated.Predicates.annotatedWith;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -14,20 +15,21 @@ import com.tngtech.archunit.core.domain.properties.CanBeAnnotated;
 import com.tngtech.archunit.core.domain.properties.HasModifiers;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.mergeq.core.Internal;
-import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.Transition;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.queue.ChangeHistory;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.ChangeHistory;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.Internal;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.snapshot.ClusterSnapshot;
+import io.mergeq.core.snapshot.QueueSnapshot;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -48,6 +50,7 @@ class ArchitectureTest {
         FinalChange.class,
         BuildRequest.class,
         QueueStateMachine.class,
+        ClusterSnapshot.class,
         QueueSnapshot.class,
         ChangeHistory.class
     };
@@ -139,6 +142,11 @@ class ArchitectureTest {
                 .should()
                 .beFreeOfCycles()
                 .check(CLASSES);
+    }
+
+    @Test
+    void corePackagesHaveNoCycle() {
+        slices().matching("io.mergeq.(**)").should().beFreeOfCycles().check(CLASSES.that(resideInAPackage(CORE)));
     }
 
     @Test

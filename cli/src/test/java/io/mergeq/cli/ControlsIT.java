@@ -32,8 +32,24 @@ class ControlsIT {
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
-        cluster = ProcessCluster.start(directory, "--workers", WORKERS.size(), "--budget", BUDGET);
+        cluster =
+                ProcessCluster.start(directory, "--workers", WORKERS.size(), "--budget", BUDGET, "--max-group-size", 1);
         client = cluster.createClient();
+    }
+
+    @Test
+    void quarantineIsListedAndEndsByCommandOrAtItsEndTime() {
+        assertThat(runCommand("quarantine", "Cart#adds an item", "--until", "7d", "--reason", "slow disk"))
+                .contains("Cart#adds an item", "admin", "slow disk");
+        assertThat(runCommand("tests")).contains("No flaky test", "Cart#adds an item");
+        assertThat(runCommand("quarantine", "Cart#adds an item", "--end")).contains("No test is quarantined");
+
+        ProcessCluster.waitUntil(
+                "an accepted short quarantine",
+                () -> cluster.runCommand("quarantine", "short", "--until", "5s").exitStatus() == 0);
+        ProcessCluster.waitUntil(
+                "its end", () -> client.getTestStatistics().quarantines().isEmpty());
+        assertThat(runCommand("controls", "--limit", 1)).contains("expiry", "test_quarantine_ended", "short");
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.mergeq.api.ChangeState;
 import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.cli.testing.ProcessCluster;
+import io.mergeq.git.landing.RemoteRefs;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Stops the leader of a real cluster while a hook of the remote blocks its push. */
+/** Stops the leader of a real cluster while a hook of the remote blocks its push, and then moves the remote back. */
 @RequiresSandbox
 class LandingFailoverIT {
     /** Blocks the first push of the mainline until the file {@code blocked} is deleted. */
@@ -50,7 +51,28 @@ class LandingFailoverIT {
                     .mainline();
             assertThat(mainline.commit()).isEqualTo(remote.resolveRevision(TestRemote.MAINLINE));
             assertThat(mainline.lastRewrite()).isNull();
+
+            repairRollback(cluster, remote);
         }
+    }
+
+    /** The remote loses the last landing together with its fence. */
+    private static void repairRollback(ProcessCluster cluster, TestRemote remote) throws IOException {
+        remote.getRemoteGit().runCommand("update-ref", "-d", RemoteRefs.FENCE_REF);
+        remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", "main~");
+        ProcessCluster.waitUntil(
+                "the problem",
+                () -> cluster.runCommand("status").standardOutput().contains("Lost changes: post-receive"));
+        assertThat(cluster.runCommand("submit", "--ref=post-receive", "--id=post-receive", "--wait")
+                        .assertExitStatus(ExitStatus.NEGATIVE_RESULT)
+                        .standardOutput())
+                .contains("has lost that commit");
+
+        cluster.runCommand("rollback", "--push").assertSuccess();
+
+        assertThat(remote.listLandedChangeIds()).containsExactly("pre-receive", "post-receive");
+        cluster.runCommand("submit", "--ref=post-receive", "--id=post-receive", "--wait")
+                .assertSuccess();
     }
 
     /** Lands a change named {@code hook}, and returns the leader that {@code fault} stopped. */

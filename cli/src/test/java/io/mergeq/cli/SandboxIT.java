@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -125,7 +126,19 @@ class SandboxIT {
     void makeMavenAndBazelFindTheirCachesInTheNextBuild(boolean switchesAccount) throws IOException {
         List.of("make", "mvn", "bazel").forEach(InstalledPrograms::requireProgram);
         remote.pushToMainline(PROJECT_FILES);
-        remote.pushToMainline(Map.of("build.sh", Files.readString(Path.of("../recipes/bazel/build.sh"))));
+        // By default, conda-forge's Bazel writes to its own installation.
+        Map<String, String> files = new HashMap<>(Map.of(
+                "bin/bazel", "#!/bin/sh\nPATH=${PATH#*:} exec bazel --output_user_root=\"$HOME/bazel\" \"$@\"\n"));
+        for (String path : List.of(
+                "recipe.py",
+                "graph_inputs.py",
+                "junit_reports.py",
+                "bazel/build.sh",
+                "bazel/build_targets.py",
+                "bazel/print_targets.py")) {
+            files.put("recipes/" + path, Files.readString(Path.of("../recipes", path)));
+        }
+        remote.pushToMainline(files);
         remote.createBranch("cold", Map.of("cold", "text\n"));
         remote.createBranch("warm", Map.of("warm", "text\n"));
         if (switchesAccount) {
@@ -134,9 +147,8 @@ class SandboxIT {
         String configFlag = "--config=" + directory.resolve("cluster/client.yaml");
         String[] coldOutput = {"make is generating", "Downloaded from central", "bazel is generating"};
         try {
-            // By default, conda-forge's Bazel writes to its own installation.
-            startCluster("--build-command=bazel() { command bazel --output_user_root=\"$HOME/bazel\" \"$@\"; };"
-                    + " make && mvn --batch-mode validate && . ./build.sh;"
+            startCluster("--build-command=chmod +x bin/bazel; PATH=$PWD/bin:$PATH;"
+                    + " make && mvn --batch-mode validate && sh recipes/bazel/build.sh;"
                     + " [ bazel-bin/output -ot \"$MERGEQ_TARGETS_FILE\" ] || echo bazel is generating");
 
             runMergeq("submit", configFlag, "--ref=cold", "--wait");

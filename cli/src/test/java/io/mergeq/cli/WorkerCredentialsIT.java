@@ -13,10 +13,11 @@ import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.config.HostPort;
 import io.mergeq.config.WorkerConfig;
 import io.mergeq.config.WorkerCredential;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.SessionLimits;
 import io.mergeq.protocol.logs.BuildLogProto;
 import io.mergeq.protocol.logs.LogCompression;
 import io.mergeq.protocol.logs.LogUploadServiceGrpc;
@@ -135,7 +136,16 @@ class WorkerCredentialsIT {
                     new WorkerMessage.ReportBuild(session, new BuildId(1), BuildReport.of(BuildResult.PASSED)),
                     new WorkerMessage.CloseSession(session, false),
                     new WorkerMessage.Heartbeat(
-                            ownSession, session.value().split(":", 2)[0], 1, true, 0, List.of(), List.of()))) {
+                            ownSession,
+                            session.value().split(":", 2)[0],
+                            1,
+                            true,
+                            0,
+                            List.of(),
+                            List.of(),
+                            List.of(),
+                            SessionLimits.NONE,
+                            List.of()))) {
                 assertThat(call.write(WorkerMessageCodec.encodeMessage(message)))
                         .isTrue();
             }

@@ -17,11 +17,25 @@ public record BranchRules(int approvalCount, List<RequiredCheck> requiredChecks)
      *     have passed to another branch
      * @param time on the clock of {@link PullRequest.HeadHistory}
      * @param submittedAt on the host's wall clock
+     * @param survivesPush whether the host's rules count it although the head has moved from {@code commit}
      */
     public record Review(
-            String user, boolean approved, String commit, String baseBranch, long time, Instant submittedAt) {
+            String user,
+            boolean approved,
+            String commit,
+            String baseBranch,
+            long time,
+            Instant submittedAt,
+            boolean survivesPush) {
         public boolean approvesCommit(String headCommit) {
             return approved && commit.equals(headCommit);
+        }
+
+        /** Returns an approval of {@code headCommit} if the host keeps this one, and otherwise this review. */
+        public Review applyToCommit(String headCommit) {
+            return approved && survivesPush && !commit.isEmpty()
+                    ? new Review(user, approved, headCommit, baseBranch, time, submittedAt, survivesPush)
+                    : this;
         }
     }
 

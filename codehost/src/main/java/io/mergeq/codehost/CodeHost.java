@@ -1,5 +1,8 @@
 package io.mergeq.codehost;
 
+import io.mergeq.codehost.ci.CiHost;
+import io.mergeq.config.CiConfig;
+import io.mergeq.config.LandingConfig;
 import io.mergeq.config.Token;
 import io.mergeq.git.CommitFiles;
 import java.net.URI;
@@ -9,7 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The pull requests of one repository. Implementations are thread-safe. Methods block, and throw a
+ * The pull requests of one repository, as the queue of one branch sees them. Implementations are thread-safe. Methods block, and throw a
  * {@link CodeHostException} if the host is unavailable, refuses the request or limits its rate.
  */
 public interface CodeHost extends MergeLookup {
@@ -44,11 +47,28 @@ public interface CodeHost extends MergeLookup {
 
     ReadLimits getReadLimits();
 
-    /** Names the rules of the default branch that mergeq cannot apply. Nothing may land while there is one. */
+    /**
+     * Returns a client for the queue that lands on {@code branch}, or if that is empty on the repository's default branch. It applies
+     * that branch's rules, and shares everything else with this client.
+     */
+    CodeHost forBranch(String branch, LandingConfig landing);
+
+    /** Returns the shortest time between polls that the other repositories under the same rate limit leave to this one. */
+    default Duration getMinPollInterval() {
+        return Duration.ZERO;
+    }
+
+    /** Blocks until the other repositories under the same rate limit leave room for one continuous read of a batch. */
+    default void acquireReadPermit() throws InterruptedException {}
+
+    /** Returns the client for the results of the team's CI, which shares this client's credentials and rate limits. */
+    CiHost getCi();
+
+    /** Names the rules of the mainline that mergeq cannot apply. Nothing may land while there is one. */
     List<String> listUnsupportedRules();
 
     /** Returns the name of the branch on which the queue lands. */
-    String getDefaultBranch();
+    String getMainlineBranch();
 
     /** Returns {@code USER:PASSWORD} for git over HTTP. It is valid for at least 15 minutes. */
     String getGitCredentials();
@@ -64,6 +84,12 @@ public interface CodeHost extends MergeLookup {
 
     /** Reads the repository without any pull request, and throws if that fails. */
     void requireAvailability();
+
+    /** Returns the commit that the host's API reports for the full name {@code ref}, or empty if that ref does not exist. */
+    Optional<String> findRefCommit(String ref);
+
+    /** Returns the id of the host's repository {@code OWNER/NAME}, which may be a former name, if the credentials can read it. */
+    Optional<Long> findRepositoryId(String name);
 
     /** Returns whether {@code user} administers the repository. */
     boolean isAdministrator(String user);
@@ -83,7 +109,7 @@ public interface CodeHost extends MergeLookup {
     /** Removes the label that {@code pullRequest} had when it was read. */
     void removeLabel(PullRequest pullRequest);
 
-    /** Makes the pull request target the default branch. */
+    /** Makes the pull request target the mainline. */
     void retargetPullRequest(long number);
 
     /** Dismisses {@code approval} if it still counts. Only Gitea's webhooks report one. */
@@ -98,6 +124,9 @@ public interface CodeHost extends MergeLookup {
 
     /** Reads the use of {@code branch}, which is the head branch of the landed {@code pullRequest}. */
     BranchUsage readBranchUsage(PullRequest pullRequest, String branch);
+
+    /** Maps the number of each open pull request from {@code headBranch} to the name of its base. It omits those from or to another repository. */
+    Map<Long, String> listOpenBases(String headBranch);
 
     /** Deletes {@code branch} atomically if it is at the head of {@code pullRequest}. Returns false unless the API confirms that; git must then decide. */
     default boolean tryDeleteBranch(PullRequest pullRequest, String branch) {
@@ -115,6 +144,12 @@ public interface CodeHost extends MergeLookup {
      *
      * @param administratorToken the token of a repository administrator, for settings that mergeq's account cannot access
      * @param webhookUrls the URLs that should receive webhooks; a host with a single webhook uses the first
+     * @param ci the team's CI, if builds run there
+     * @param branches those of the repository's queues
      */
-    List<SetupRequirement> listSetupRequirements(Optional<Token> administratorToken, List<URI> webhookUrls);
+    List<SetupRequirement> listSetupRequirements(
+            Optional<Token> administratorToken,
+            List<URI> webhookUrls,
+            Optional<CiConfig> ci,
+            List<QueueBranch> branches);
 }

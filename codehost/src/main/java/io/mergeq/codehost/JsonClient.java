@@ -49,6 +49,8 @@ public final class JsonClient {
 
     private final String baseUrl;
     private final Supplier<String> bearerToken;
+    private final String credentialHeader;
+    private final String credentialPrefix;
     private final Predicate<String> tokenInvalidator;
     private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS, true);
     private final AtomicLong blockedUntilMs = new AtomicLong();
@@ -60,6 +62,17 @@ public final class JsonClient {
 
     /** {@code tokenInvalidator} receives a token that got status 401, and returns whether {@code bearerToken} replaces it. */
     public JsonClient(String baseUrl, Supplier<String> bearerToken, Predicate<String> tokenInvalidator) {
+        this(baseUrl, bearerToken, tokenInvalidator, "Authorization", "Bearer ");
+    }
+
+    private JsonClient(
+            String baseUrl,
+            Supplier<String> bearerToken,
+            Predicate<String> tokenInvalidator,
+            String credentialHeader,
+            String credentialPrefix) {
+        this.credentialHeader = credentialHeader;
+        this.credentialPrefix = credentialPrefix;
         this.tokenInvalidator = tokenInvalidator;
         this.baseUrl = baseUrl;
         this.bearerToken = bearerToken;
@@ -68,6 +81,11 @@ public final class JsonClient {
     /** Returns a client that resolves paths against the repository of {@code config}. */
     public static JsonClient forRepository(CodeHostConfig config, Supplier<String> bearerToken) {
         return new JsonClient(config.getRepositoryApiUrl(), bearerToken);
+    }
+
+    /** Returns a client that sends the header {@code name} with {@code value} instead of a bearer token. */
+    public static JsonClient withCredentialHeader(String baseUrl, String name, String value) {
+        return new JsonClient(baseUrl, () -> value, token -> false, name, "");
     }
 
     /** Percent-encodes {@code text} as a path segment or a query value. */
@@ -79,7 +97,16 @@ public final class JsonClient {
         return sendJson("GET", path, null);
     }
 
-    /** Reads the array at {@code path}, which has no pages. */
+    /** Returns the values of the header {@code name} in the response to a GET request, which may be a redirect. */
+    public List<String> readResponseHeader(String path, String name) {
+        HttpResponse<String> response = sendRequest("GET", path, null);
+        if (response.statusCode() >= 400) {
+            throw createStatusException(response);
+        }
+        return response.headers().allValues(name);
+    }
+
+    /** Reads the one page that {@code path} selects. A whole list needs {@link #listPages}. */
     public List<JsonNode> listElements(String path) {
         return parseArray(requestArray(path), "");
     }
@@ -108,17 +135,27 @@ public final class JsonClient {
         return parseBody(sendRequest(method, path, body));
     }
 
-    /** Reads the array at {@code pointer} in every page of {@code path}, whose query requests {@code pageSize} elements. */
+    /**
+     * Reads the array at {@code pointer} in every page of {@code path}, whose query requests {@code pageSize} elements. A route that
+     * has no pages in the host's version is read correctly too: it exceeds that size, or repeats its first page.
+     */
     public List<JsonNode> listPages(String path, int pageSize, String pointer) {
         List<JsonNode> elements = new ArrayList<>();
         for (long page = 1; ; page++) {
             HttpResponse<String> response = requestArray(path + "&page=" + page);
             List<JsonNode> array = parseArray(response, pointer);
+            if (page == 2 && array.size() == pageSize && array.equals(elements)) {
+                return elements;
+            }
+            if (array.size() > pageSize) {
+                return array;
+            }
             elements.addAll(array);
             // Gitea removes the elements that the caller may not see after it has selected a page.
             if (array.size() < pageSize
                     && page * pageSize
-                            >= findLongHeader(response, "X-Total-Count").orElse(0L)) {
+                            >= findLongHeader(response, "X-Total-Count").orElse(0L)
+                    && response.headers().allValues("Link").stream().noneMatch(link -> link.contains("rel=\"next\""))) {
                 return elements;
             }
         }
@@ -174,7 +211,7 @@ public final class JsonClient {
                     + Instant.ofEpochMilli(blockedUntilMs.get()));
         }
         HttpRequest request = HttpRequest.newBuilder(url)
-                .header("Authorization", "Bearer " + token)
+                .header(credentialHeader, credentialPrefix + token)
                 .header("Accept", "application/json")
                 .header("Content-Type", "application/json")
                 .header("User-Agent", "mergeq")
@@ -239,16 +276,18 @@ public final class JsonClient {
         return response.headers().firstValue(name).map(Longs::tryParse);
     }
 
+    private static CodeHostException createStatusException(HttpResponse<String> response) {
+        return new CodeHostException(
+                describeRequest(response.request()) + " returned status " + response.statusCode() + ": "
+                        + Ascii.truncate(response.body().replaceAll("\\s+", " ").strip(), MAX_ERROR_LENGTH, "..."),
+                response.statusCode() == 403 && findRateLimitDelayS(response).isPresent()
+                        ? 429
+                        : response.statusCode());
+    }
+
     private static JsonNode parseBody(HttpResponse<String> response) {
         if (response.statusCode() / 100 != 2) {
-            throw new CodeHostException(
-                    describeRequest(response.request()) + " returned status " + response.statusCode() + ": "
-                            + Ascii.truncate(
-                                    response.body().replaceAll("\\s+", " ").strip(), MAX_ERROR_LENGTH, "..."),
-                    response.statusCode() == 403
-                                    && findRateLimitDelayS(response).isPresent()
-                            ? 429
-                            : response.statusCode());
+            throw createStatusException(response);
         }
         if (response.body().isBlank()
                 && response.statusCode() != 204

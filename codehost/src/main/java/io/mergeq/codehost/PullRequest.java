@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param headBranch its branch in the queue's repository; null if its commits are elsewhere, as in a fork
  * @param labelEvent the latest addition of the queue's label; null unless it is open and has that label
  * @param urgentLabel the latest addition of the label for urgency, if it has that label; read only together with a {@code labelEvent}
- * @param requirements what the default branch requires of {@code headCommit}; read only together with a {@code labelEvent}
+ * @param requirements what the mainline requires of {@code headCommit}; read only together with a {@code labelEvent}
  * @param history may send a request, unless there is a {@code labelEvent}
  * @param commitMessage what the host's merge button would propose; may send a request, and needs a {@code labelEvent}
  * @param status mergeq's status on {@code headCommit}
@@ -35,6 +35,7 @@ public record PullRequest(
         String headCommit,
         @Nullable LabelEvent labelEvent,
         @Nullable UrgentLabel urgentLabel,
+        boolean hasLowPriorityLabel,
         Requirements requirements,
         Supplier<HeadHistory> history,
         Supplier<String> commitMessage,
@@ -42,8 +43,8 @@ public record PullRequest(
     /** The branch that a pull request targets, and its tip, which is empty if the branch was deleted. */
     public record BaseBranch(String name, String commit, boolean isProtected) {}
 
-    /** An addition of the queue's label by {@code user}. */
-    public record LabelEvent(String id, String user, boolean userCanWrite) {}
+    /** An addition of the queue's label by {@code user}. {@code timeS} is a Unix time, or 0 if unknown. */
+    public record LabelEvent(String id, long timeS, String user, boolean userCanWrite) {}
 
     /** An addition of the label for urgency by {@code user}. */
     public record UrgentLabel(String eventId, String user) {}
@@ -123,6 +124,7 @@ public record PullRequest(
                 commit,
                 isOpen ? labelEvent : null,
                 urgentLabel,
+                hasLowPriorityLabel,
                 requirements,
                 history,
                 commitMessage,

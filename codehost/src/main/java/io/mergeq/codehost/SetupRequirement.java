@@ -1,5 +1,6 @@
 package io.mergeq.codehost;
 
+import com.google.common.collect.Lists;
 import io.mergeq.config.LandingConfig;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -44,6 +45,12 @@ public record SetupRequirement(
         public boolean isSatisfied() {
             return state == State.OK || state == State.CONFIGURED;
         }
+    }
+
+    /** Like {@link #requireRemoval(List)}, for the rules of {@code branch}. */
+    public static Stream<SetupRequirement> requireRemoval(QueueBranch branch, List<String> unsupportedRules) {
+        return requireRemoval(Lists.transform(
+                unsupportedRules, rule -> branch.name().isEmpty() ? rule : rule + " (branch " + branch.name() + ")"));
     }
 
     /** Returns one unsatisfied requirement for each of {@code unsupportedRules}. */

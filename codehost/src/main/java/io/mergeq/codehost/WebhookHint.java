@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
+import io.mergeq.codehost.ci.CiWebhooks;
 import io.mergeq.config.Token;
 import java.io.IOException;
 import java.net.URI;
@@ -37,6 +38,9 @@ public record WebhookHint(
 
     public static final String SIGNATURE_HEADER = "X-Hub-Signature-256";
 
+    /** The query parameter that tells the secrets of several repositories apart. */
+    public static final String SECRET_ID_PARAMETER = "secret_id";
+
     public WebhookHint(long number, boolean mayBeLabelled, String commit) {
         this(number, mayBeLabelled, commit, null);
     }
@@ -45,11 +49,20 @@ public record WebhookHint(
     public static Map<String, String> createWebhookSettings(URI url, Token secret) {
         return Map.of(
                 "url",
-                url + "?secret_id=" + secret.computeHash().hex().substring(0, 8),
+                url + "?" + SECRET_ID_PARAMETER + "=" + computeSecretId(secret),
                 "content_type",
                 "json",
                 "secret",
                 secret.value());
+    }
+
+    public static String computeSecretId(Token secret) {
+        return secret.computeHash().hex().substring(0, 8);
+    }
+
+    /** Returns the {@code OWNER/NAME} that the JSON {@code body} of an event names, or the empty string. */
+    public static String parseRepositoryName(byte[] body) throws IOException {
+        return Json.MAPPER.readTree(body).at("/repository/full_name").asText();
     }
 
     /** Returns the value of {@link #SIGNATURE_HEADER} for {@code body}. */
@@ -84,7 +97,7 @@ public record WebhookHint(
                 mayBeLabelled,
                 ownStatus
                         ? ""
-                        : checkRun.path("head_sha").asText(event.path("sha").asText()),
+                        : CiWebhooks.findCommit(event).orElse(event.path("sha").asText()),
                 approvesEmptyDiff
                         ? new EmptyApproval(number, event.at("/sender/login").asText(), headCommit)
                         : null);

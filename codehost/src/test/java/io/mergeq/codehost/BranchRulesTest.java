@@ -14,17 +14,17 @@ class BranchRulesTest {
     @Test
     void onlyApprovalsOfTheHeadByDistinctUsersCount() {
         BranchRules rules = new BranchRules(2, List.of());
-        Review first = new Review("ada", true, "head", "main", 1, Instant.EPOCH);
+        Review first = new Review("ada", true, "head", "main", 1, Instant.EPOCH, false);
         assertThat(rules.findUnmetRequirement(
                         "head",
                         false,
-                        List.of(first, first, new Review("raj", true, "old", "main", 1, Instant.EPOCH)),
+                        List.of(first, first, new Review("raj", true, "old", "main", 1, Instant.EPOCH, false)),
                         List.of()))
                 .contains("1 of 2");
         assertThat(rules.findUnmetRequirement(
                         "head",
                         false,
-                        List.of(first, new Review("raj", true, "head", "main", 1, Instant.EPOCH)),
+                        List.of(first, new Review("raj", true, "head", "main", 1, Instant.EPOCH, false)),
                         List.of()))
                 .isNull();
     }
@@ -32,8 +32,8 @@ class BranchRulesTest {
     @Test
     void requestForChangesOutlastsAPush() {
         List<Review> reviews = List.of(
-                new Review("ada", true, "head", "main", 1, Instant.EPOCH),
-                new Review("raj", false, "old", "main", 1, Instant.EPOCH));
+                new Review("ada", true, "head", "main", 1, Instant.EPOCH, false),
+                new Review("raj", false, "old", "main", 1, Instant.EPOCH, false));
         assertThat(new BranchRules(1, List.of()).findUnmetRequirement("head", false, reviews, List.of()))
                 .isEqualTo("raj has requested changes");
     }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +58,14 @@ class JsonClientTest {
     void shortPageDoesNotEndAListWithALargerTotal() throws IOException {
         assertThat(startServer(200, Map.of("X-Total-Count", "5"), "[1]").listPages("/?limit=2", 2, ""))
                 .hasSize(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'[1, 2]', 2", "'[1, 2, 3]', 3"})
+    @Timeout(10)
+    void routeWithoutPagesIsListedOnce(String body, int expectedSize) throws IOException {
+        assertThat(startServer(200, Map.of(), body).listPages("/?limit=2", 2, ""))
+                .hasSize(expectedSize);
     }
 
     @ParameterizedTest

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,7 +19,8 @@ class MergedPullRequestTest {
         JsonNode commit = Json.MAPPER.valueToTree(
                 Map.of("sha", "a", "commit", Map.of("message", "Fix\r\nit\n", "author", Map.of("date", date))));
 
-        MergedPullRequest merged = MergedPullRequest.findByCommit(Stream.of(pull), "merge", path -> List.of(commit))
+        MergedPullRequest merged = MergedPullRequest.findByCommit(
+                        Stream.of(pull), "merge", path -> List.of(commit), unused -> Optional.empty())
                 .orElseThrow();
 
         assertThat(merged.commits().get())

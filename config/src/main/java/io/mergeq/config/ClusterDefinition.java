@@ -19,6 +19,7 @@ public record ClusterDefinition(
         String clusterId,
         List<Peer> peers,
         int budget,
+        int maxGroupSize,
         Optional<String> policy,
         Token peerToken,
         Token administratorToken,
@@ -26,6 +27,7 @@ public record ClusterDefinition(
         Optional<RepositoryConfig> repository,
         Optional<BuildConfig> build) {
     public static final String ADMINISTRATOR_NAME = "admin";
+    public static final int DEFAULT_MAX_GROUP_SIZE = 32;
     public static final int PORTS_PER_COORDINATOR = 2;
 
     /**
@@ -46,6 +48,7 @@ public record ClusterDefinition(
                 UUID.randomUUID().toString(),
                 List.copyOf(peers),
                 budget,
+                DEFAULT_MAX_GROUP_SIZE,
                 policy,
                 Token.generate(),
                 Token.generate(),
@@ -74,10 +77,25 @@ public record ClusterDefinition(
                 clusterId,
                 peers,
                 budget,
+                maxGroupSize,
                 policy,
                 peerToken,
                 administratorToken,
                 List.copyOf(issued),
+                repository,
+                build);
+    }
+
+    public ClusterDefinition withMaxGroupSize(int newMaxGroupSize) {
+        return new ClusterDefinition(
+                clusterId,
+                peers,
+                budget,
+                newMaxGroupSize,
+                policy,
+                peerToken,
+                administratorToken,
+                serverTls,
                 repository,
                 build);
     }
@@ -88,6 +106,7 @@ public record ClusterDefinition(
                 clusterId,
                 peers,
                 budget,
+                maxGroupSize,
                 policy,
                 peerToken,
                 administratorToken,
@@ -107,6 +126,7 @@ public record ClusterDefinition(
                 self.getDefaultListenHost(),
                 dataDirectory,
                 budget,
+                Optional.of(maxGroupSize),
                 policy,
                 Timings.DEFAULT,
                 Limits.DEFAULT,

@@ -76,6 +76,27 @@ public record CodeHostConfig(
                 type, url, repository, label, publicUrl, webhookSecret, pollInterval, newCredentials, signIn, mode);
     }
 
+    public CodeHostConfig withWebhookSecret(Token newSecret) {
+        return new CodeHostConfig(
+                type, url, repository, label, publicUrl, newSecret, pollInterval, credentials, signIn, mode);
+    }
+
+    /** Returns the settings of {@code otherRepository} on the same host. A GitHub App has one webhook for all its repositories. */
+    public CodeHostConfig inheritFor(String otherRepository) {
+        Token secret = type == Type.GITHUB ? webhookSecret : Token.generate();
+        return new CodeHostConfig(
+                type,
+                url,
+                otherRepository,
+                label,
+                publicUrl,
+                secret,
+                pollInterval,
+                credentials,
+                Optional.empty(),
+                Mode.LIVE);
+    }
+
     CodeHostConfig withPublicUrl(URI newUrl) {
         return new CodeHostConfig(
                 type, url, repository, label, newUrl, webhookSecret, pollInterval, credentials, signIn, mode);
@@ -118,6 +139,11 @@ public record CodeHostConfig(
     /** Returns the label that makes a pull request urgent, for a queue with {@code label}. */
     public static String formatUrgentLabel(String label) {
         return label + "-urgent";
+    }
+
+    /** Returns the label that gives a pull request low priority, for a queue with {@code label}. */
+    public static String formatLowPriorityLabel(String label) {
+        return label + "-low";
     }
 
     /** Parses a label's name. Gitea's filter by label splits names at commas. */

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param peers every coordinator of the cluster, including this one
  * @param listenHost the interface to bind; the ports are those of {@link #getSelf}
  * @param budget the build budget of a new cluster; afterwards the budget is replicated state
+ * @param maxGroupSize that of the default queue, until an operator sets the queue. The files of earlier releases lack it
  * @param policy the name of the planning policy; empty selects the default policy
  * @param tls if present, both HTTP and gRPC use TLS
  * @param repository the repository to land on; empty for a cluster with simulated builds
@@ -27,6 +28,7 @@ public record CoordinatorConfig(
         String listenHost,
         Path dataDirectory,
         int budget,
+        Optional<Integer> maxGroupSize,
         Optional<String> policy,
         Timings timings,
         Limits limits,
@@ -64,6 +66,7 @@ public record CoordinatorConfig(
                 section.findValue("listen_host", Function.identity()).orElse(HostPort.LOOPBACK_HOST),
                 section.requirePath("data_directory"),
                 section.findValue("budget", Values::parsePositiveInt).orElse(DEFAULT_BUDGET),
+                section.findValue("max_group_size", Values::parsePositiveInt),
                 section.findValue("policy", policyParser),
                 section.findSection("timings", Timings::read).orElse(Timings.DEFAULT),
                 section.findSection("limits", Limits::read).orElse(Limits.DEFAULT),
@@ -115,6 +118,7 @@ public record CoordinatorConfig(
                 .putField("budget", budget)
                 .putFieldIfPresent("policy", policy)
                 .putField("timings", timings.toYaml())
+                .putFieldIfPresent("max_group_size", maxGroupSize)
                 .putField("limits", limits.toYaml())
                 .putField("credentials", credentials.toYaml(usersFile))
                 .putFieldIfPresent("tls", tls.map(ServerTls::toYaml))
@@ -157,6 +161,7 @@ public record CoordinatorConfig(
                 listenHost,
                 dataDirectory,
                 budget,
+                maxGroupSize,
                 policy,
                 timings,
                 limits,
@@ -173,6 +178,7 @@ public record CoordinatorConfig(
                 listenHost,
                 dataDirectory,
                 budget,
+                maxGroupSize,
                 policy,
                 timings,
                 limits,
@@ -189,6 +195,7 @@ public record CoordinatorConfig(
                 listenHost,
                 dataDirectory,
                 budget,
+                maxGroupSize,
                 policy,
                 timings,
                 limits,
@@ -209,6 +216,7 @@ public record CoordinatorConfig(
                 listenHost,
                 dataDirectory,
                 budget,
+                maxGroupSize,
                 policy,
                 timings,
                 limits,

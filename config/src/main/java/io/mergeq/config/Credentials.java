@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * What a coordinator needs to authenticate its callers. A lookup throws a {@link ConfigException} while its file is unreadable.
+ * What a coordinator needs to authenticate its callers. A lookup throws a {@link ConfigException} while its file is unreadable or invalid.
  *
  * @param sharedWorkerTokenHash present until every worker of an upgraded cluster has a token of its own
  * @param revocationTimesMs supplies the current content of the {@link RevocationsFile}

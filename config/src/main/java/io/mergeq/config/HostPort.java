@@ -34,7 +34,7 @@ public record HostPort(String host, int port) {
     }
 
     /** Returns whether {@code host} is literally a loopback address. Performs no name resolution. */
-    static boolean isLoopback(String host) {
+    public static boolean isLoopback(String host) {
         return LOOPBACK.matcher(host).matches();
     }
 

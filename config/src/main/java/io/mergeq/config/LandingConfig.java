@@ -28,6 +28,9 @@ public record LandingConfig(
 
     public static final String FENCE_BRANCH_REF = "refs/heads/" + FENCE_BRANCH;
 
+    /** The possible values of {@link #fenceRef}. */
+    public static final List<String> FENCE_REFS = List.of(DEFAULT.fenceRef, FENCE_BRANCH_REF);
+
     /** The shape of a landed commit. Its tree is the same for both. */
     public enum MergeMethod {
         /** The previous tip is the only parent. */
@@ -45,6 +48,10 @@ public record LandingConfig(
         }
     }
 
+    public LandingConfig withMergeMethod(MergeMethod method) {
+        return new LandingConfig(method, committer, signingKey, minPushInterval, fenceRef);
+    }
+
     public LandingConfig withSigningKey(Path key) {
         return new LandingConfig(mergeMethod, committer, Optional.of(key), minPushInterval, fenceRef);
     }
@@ -57,9 +64,8 @@ public record LandingConfig(
     }
 
     private static String parseFenceRef(String text) {
-        List<String> refs = List.of(DEFAULT.fenceRef, FENCE_BRANCH_REF);
-        if (!refs.contains(text)) {
-            throw new IllegalArgumentException("must be one of " + refs + ", but was '" + text + "'");
+        if (!FENCE_REFS.contains(text)) {
+            throw new IllegalArgumentException("must be one of " + FENCE_REFS + ", but was '" + text + "'");
         }
         return text;
     }

@@ -42,26 +42,14 @@ public record LauncherConfig(
             implements Request {
         private static HttpPost read(YamlSection section) {
             return new HttpPost(
-                    section.requireValue("url", HttpPost::parseUrl),
-                    section.findList("headers", HttpPost::parseHeader),
+                    section.requireValue("url", HttpTemplate::parseUrl),
+                    section.findList("headers", HttpTemplate::parseHeader),
                     section.requireValue("body", HttpPost::parseBody),
                     section.findSection("tls", ClientTls::read));
         }
 
-        private static URI parseUrl(String text) {
-            URI url = URI.create(text);
-            if (url.getHost() == null || !text.matches(HostPort.isLoopback(url.getHost()) ? "https?:.*" : "https:.*")) {
-                throw new IllegalArgumentException("must be an https URL, or an http URL with a loopback host");
-            }
-            return url;
-        }
-
-        private static Map.Entry<String, String> parseHeader(String text) {
-            if (!text.matches("[\\w-]+: *[!-~][ -~]*")) {
-                throw new IllegalArgumentException("must have the form 'Name: value'");
-            }
-            String[] parts = text.split(": *", 2);
-            return Map.entry(parts[0], parts[1]);
+        public HttpTemplate toTemplate() {
+            return new HttpTemplate("POST", url.toString(), headers, body, tls);
         }
 
         private static String parseBody(String text) {
@@ -73,7 +61,7 @@ public record LauncherConfig(
 
         @Override
         public String toString() {
-            return "POST to " + url.getHost();
+            return toTemplate().toString();
         }
     }
 

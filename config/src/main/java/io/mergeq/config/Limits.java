@@ -2,7 +2,7 @@ package io.mergeq.config;
 
 /** The sizes past which a coordinator refuses a request. */
 public record Limits(int maxRequestBytes, int maxTargetsPerChange, int maxPendingChanges) {
-    public static final Limits DEFAULT = new Limits(4 << 20, 20_000, 20_000);
+    public static final Limits DEFAULT = new Limits(4 << 20, 20_000, 50_000);
 
     /** The size of a log entry. A larger body would be parsed only to be refused. */
     private static final int MAX_REQUEST_BYTES = 32 << 20;

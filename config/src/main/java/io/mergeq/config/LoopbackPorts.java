@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 /** Finds unused TCP ports on the loopback interface. */
 public final class LoopbackPorts {
     // Below every common ephemeral range, so that no outgoing connection takes the port of a node that is restarting.
-    private static final int MIN_PORT = 10_000;
-    private static final int MAX_PORT = 16_000;
+    private static final int MIN_PORT = getPortVariable("MERGEQ_MIN_FREE_PORT", 10_000);
+    private static final int MAX_PORT = getPortVariable("MERGEQ_MAX_FREE_PORT", 16_000);
     private static final int MAX_ATTEMPTS = 100;
 
     private LoopbackPorts() {}
@@ -32,6 +32,12 @@ public final class LoopbackPorts {
     /** Returns whether a server can listen on {@code port}. */
     public static boolean isFree(int port) {
         return canBind(port, /* reuseAddress= */ true);
+    }
+
+    /** The test pool gives concurrent clusters separate ranges, because the port of a stopped node looks free. */
+    private static int getPortVariable(String name, int defaultPort) {
+        String value = System.getenv(name);
+        return value == null ? defaultPort : Integer.parseInt(value);
     }
 
     private static boolean canBind(int port, boolean reuseAddress) {

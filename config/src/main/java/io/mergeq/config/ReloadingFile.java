@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A file of credentials that is parsed again when it changes. An invalid edit leaves the previous content in force. An unreadable
- * file has no content, because it may hold a valid revocation.
+ * A file of credentials that is parsed again when it changes. While it is unreadable or invalid, it has no content, because the
+ * same edit may have revoked a token.
  */
 final class ReloadingFile<T> implements Supplier<T> {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReloadingFile.class);
@@ -26,9 +26,6 @@ final class ReloadingFile<T> implements Supplier<T> {
     private Map<String, Object> version;
     private T content;
     private @Nullable ConfigException failure;
-
-    /** Set from an unreadable version until a valid one. */
-    private boolean contentWithdrawn;
 
     ReloadingFile(Path file, Function<Path, T> parser) {
         this.file = file;
@@ -41,11 +38,11 @@ final class ReloadingFile<T> implements Supplier<T> {
         return file;
     }
 
-    /** Returns the content, or throws a {@link ConfigException} while the file is unreadable. */
+    /** Returns the content, or throws a {@link ConfigException} while the file is unreadable or invalid. */
     @Override
     public synchronized T get() {
         reloadIfModified();
-        if (failure != null && contentWithdrawn) {
+        if (failure != null) {
             throw new ConfigException(String.valueOf(failure.getMessage()), failure);
         }
         return content;
@@ -54,7 +51,7 @@ final class ReloadingFile<T> implements Supplier<T> {
     /** Describes why the file is not in force. */
     synchronized Optional<String> findProblem() {
         reloadIfModified();
-        return Optional.ofNullable(failure).map(this::describeFailure);
+        return Optional.ofNullable(failure).map(ReloadingFile::describeFailure);
     }
 
     private void reloadIfModified() {
@@ -66,11 +63,9 @@ final class ReloadingFile<T> implements Supplier<T> {
             try {
                 content = parser.apply(file);
                 failure = null;
-                contentWithdrawn = false;
                 LOGGER.info("Reloaded {}", file);
             } catch (ConfigException e) {
                 failure = e;
-                contentWithdrawn |= isUnreadable();
                 if (isModified || !isUnreadable()) {
                     LOGGER.error("{}", describeFailure(e));
                 }
@@ -78,11 +73,8 @@ final class ReloadingFile<T> implements Supplier<T> {
         }
     }
 
-    private String describeFailure(ConfigException cause) {
-        return cause.getMessage()
-                + (contentWithdrawn
-                        ? "; the tokens that depend on it are refused"
-                        : "; its previous content stays in force");
+    private static String describeFailure(ConfigException cause) {
+        return cause.getMessage() + "; the tokens that depend on it are refused until it is repaired";
     }
 
     private boolean isUnreadable() {
@@ -91,7 +83,7 @@ final class ReloadingFile<T> implements Supplier<T> {
     }
 
     /** A copy in place can preserve all of these attributes but {@code ctime}. */
-    private static Map<String, Object> readVersion(Path file) {
+    static Map<String, Object> readVersion(Path file) {
         try {
             return Files.readAttributes(file, "unix:ctime,lastModifiedTime,size,fileKey");
         } catch (IOException e) {

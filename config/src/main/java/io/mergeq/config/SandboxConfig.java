@@ -84,6 +84,12 @@ public record SandboxConfig(
         return new SandboxConfig(type, readablePaths, List.of(paths), variables, configFile, network);
     }
 
+    /** Returns these settings with the paths and variables of {@code additions} instead of their own. */
+    public SandboxConfig withAdditions(SandboxConfig additions) {
+        return new SandboxConfig(
+                type, additions.readablePaths, additions.writablePaths, additions.variables, configFile, network);
+    }
+
     public SandboxConfig withNetwork(Network newNetwork) {
         return new SandboxConfig(type, readablePaths, writablePaths, variables, configFile, newNetwork);
     }
@@ -103,21 +109,36 @@ public record SandboxConfig(
         return parent.findSection(
                         "sandbox",
                         section -> new SandboxConfig(
-                                section.findValue("type", Type::parse).orElse(DEFAULT.type),
-                                section.findList("readable_paths", section::resolvePath),
-                                section.findList("writable_paths", section::resolvePath),
-                                section.findList("variables", SandboxConfig::parseVariable),
-                                file,
-                                section.findValue("network", Network::parse).orElse(DEFAULT.network)))
+                                        section.findValue("type", Type::parse).orElse(DEFAULT.type),
+                                        List.of(),
+                                        List.of(),
+                                        List.of(),
+                                        file,
+                                        section.findValue("network", Network::parse)
+                                                .orElse(DEFAULT.network))
+                                .withAdditions(readAdditions(section)))
                 .orElse(new SandboxConfig(DEFAULT.type, List.of(), List.of(), List.of(), file));
     }
 
-    YamlDocument toYaml() {
-        return new YamlDocument()
-                .putField("type", type)
-                .putField("readable_paths", readablePaths)
+    /** Reads only the paths and variables of {@code section}. */
+    static SandboxConfig readAdditions(YamlSection section) {
+        return new SandboxConfig(
+                DEFAULT.type,
+                section.findList("readable_paths", section::resolvePath),
+                section.findList("writable_paths", section::resolvePath),
+                section.findList("variables", SandboxConfig::parseVariable),
+                Optional.empty());
+    }
+
+    /** Adds the paths and variables to {@code document}. */
+    YamlDocument writeAdditions(YamlDocument document) {
+        return document.putField("readable_paths", readablePaths)
                 .putField("writable_paths", writablePaths)
-                .putField("variables", variables)
+                .putField("variables", variables);
+    }
+
+    YamlDocument toYaml() {
+        return writeAdditions(new YamlDocument().putField("type", type))
                 // Release 0.4 refuses this field.
                 .putFieldIfPresent("network", Optional.of(network).filter(value -> value != DEFAULT.network));
     }

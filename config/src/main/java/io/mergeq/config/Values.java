@@ -36,6 +36,14 @@ public final class Values {
         return Integer.parseInt(text);
     }
 
+    static long parsePositiveLong(String text) {
+        if (!text.matches("[1-9]\\d{0,17}")) {
+            throw new IllegalArgumentException(
+                    "must be a positive integer of at most 18 digits, but was '" + text + "'");
+        }
+        return Long.parseLong(text);
+    }
+
     public static Duration parseDuration(String text) {
         Matcher matcher = DURATION.matcher(text);
         if (!matcher.matches()) {
@@ -105,5 +113,13 @@ public final class Values {
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(
                         "must be one of " + Arrays.toString(choices) + ", but was '" + text + "'"));
+    }
+
+    static boolean parseBoolean(String text) {
+        return switch (text) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw new IllegalArgumentException("must be true or false, but was '" + text + "'");
+        };
     }
 }

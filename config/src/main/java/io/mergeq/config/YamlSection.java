@@ -1,9 +1,11 @@
 package io.mergeq.config;
 
+import com.google.common.io.ByteStreams;
+import com.google.common.io.CharStreams;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.Reader;
 import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +17,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.composer.Composer;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
@@ -23,6 +27,7 @@ import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
 import org.yaml.snakeyaml.nodes.ScalarNode;
 import org.yaml.snakeyaml.nodes.SequenceNode;
+import org.yaml.snakeyaml.nodes.Tag;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 import org.yaml.snakeyaml.resolver.Resolver;
 
@@ -31,6 +36,10 @@ import org.yaml.snakeyaml.resolver.Resolver;
  * with the file, line and field; so does an {@link IllegalArgumentException} from a parser or section reader.
  */
 public final class YamlSection {
+    /** Another space than U+0020, or a zero-width character, in the indentation or beside a key or a one-word value. */
+    private static final Pattern MISPLACED_SPACE =
+            Pattern.compile("(?!\\uFEFF)[- ]*+[\\w.-]*+ *+:? *+[^\\p{Zs}\\p{Cf}#]*+ *+((?! )[\\p{Zs}\\p{Cf}])");
+
     private final Path file;
     private final String prefix;
     private final Node node;
@@ -45,6 +54,12 @@ public final class YamlSection {
             throw createError(node, name, "must be a mapping of fields to values");
         }
         for (NodeTuple field : mapping.getValue()) {
+            if (field.getKeyNode().getTag().equals(Tag.MERGE)) {
+                throw createError(
+                        field.getKeyNode(),
+                        name,
+                        "the merge key '<<' is not supported; write each field in this mapping");
+            }
             String key = parseScalar(field.getKeyNode(), "<field name>", Function.identity());
             if (fields.put(key, field) != null) {
                 throw createError(field.getKeyNode(), prefix + key, "is set more than once");
@@ -57,8 +72,16 @@ public final class YamlSection {
         if (Files.isDirectory(file)) {
             throw new ConfigException(file + ": must be a YAML file, but is a directory");
         }
-        try (InputStream input = Files.newInputStream(file)) {
-            return readRoot(file, parseYaml(file, new UnicodeReader(input), new LoaderOptions()), format, reader);
+        LoaderOptions options = new LoaderOptions();
+        try (Reader input = new UnicodeReader(
+                ByteStreams.limit(Files.newInputStream(file), 4L * options.getCodePointLimit() + 4))) {
+            String text = CharStreams.toString(input);
+            if (text.length() > options.getCodePointLimit()) {
+                throw new ConfigException(file + ": must have at most " + options.getCodePointLimit() + " characters");
+            }
+            return readDocument(file, text, options, format, reader);
+        } catch (CharacterCodingException e) {
+            throw new ConfigException(file + ": must be encoded in UTF-8", e);
         } catch (IOException e) {
             throw ConfigException.forUnreadableFile(file, e);
         }
@@ -68,8 +91,29 @@ public final class YamlSection {
     public static <T> T readText(String sourceName, String text, String format, Function<YamlSection, T> reader) {
         LoaderOptions options = new LoaderOptions();
         options.setCodePointLimit(Integer.MAX_VALUE);
-        Path file = Path.of(sourceName);
-        return readRoot(file, parseYaml(file, new StringReader(text), options), format, reader);
+        return readDocument(Path.of(sourceName), text, options, format, reader);
+    }
+
+    private static <T> T readDocument(
+            Path file, String text, LoaderOptions options, String format, Function<YamlSection, T> reader) {
+        try {
+            return readRoot(file, parseYaml(file, new StringReader(text), options), format, reader);
+        } catch (ConfigException e) {
+            // Such a character is invisible, and YAML often fails on a later line.
+            List<String> lines = text.lines().toList();
+            for (int index = 0; index < lines.size(); index++) {
+                Matcher matcher = MISPLACED_SPACE.matcher(lines.get(index));
+                if (matcher.lookingAt()) {
+                    int codePoint = matcher.group(1).codePointAt(0);
+                    throw new ConfigException(
+                            "%s:%d: YAML does not treat U+%04X (%s) as a space; replace or remove it (%s)"
+                                    .formatted(
+                                            file, index + 1, codePoint, Character.getName(codePoint), e.getMessage()),
+                            e);
+                }
+            }
+            throw e;
+        }
     }
 
     private static <T> T readRoot(Path file, Node root, String format, Function<YamlSection, T> reader) {
@@ -122,9 +166,11 @@ public final class YamlSection {
 
     /** Returns a git URL field; a relative path is resolved against the directory of the file. */
     String requireRepositoryUrl(String key) {
-        return requireValue(
-                key,
-                text -> Values.parseRepositoryUrl(text, file.toAbsolutePath().resolveSibling("")));
+        return requireValue(key, this::resolveRepositoryUrl);
+    }
+
+    String resolveRepositoryUrl(String text) {
+        return Values.parseRepositoryUrl(text, getFile().resolveSibling(""));
     }
 
     <T> List<T> requireList(String key, Function<String, T> parser) {
@@ -148,12 +194,16 @@ public final class YamlSection {
                 .toList();
     }
 
-    <T> Optional<T> findSection(String key, Function<YamlSection, T> reader) {
+    public <T> Optional<T> findSection(String key, Function<YamlSection, T> reader) {
         return findNode(key).map(value -> readSection(value, key, reader));
     }
 
     <T> T requireSection(String key, Function<YamlSection, T> reader) {
         return readSection(requireNode(key), key, reader);
+    }
+
+    <T> List<T> findSections(String key, Function<YamlSection, T> reader) {
+        return findNode(key).isPresent() ? requireSections(key, reader) : List.of();
     }
 
     public <T> List<T> requireSections(String key, Function<YamlSection, T> reader) {

@@ -112,6 +112,11 @@ class ConfigFileTest {
             budget: 50             | budgte: 50           | 16: budgte: unknown field
             budget: 50             | budget: [50]         | 16: budget: must be a single non-empty value
             budget: 50             | budget: 5: 0         | 16: invalid YAML
+            budget: 50             | budget:\u00a050       | 16: YAML does not treat U+00A0 (NO-BREAK SPACE) as a space
+            budget: 50             | budget\u00a0: 50      | 16: YAML does not treat U+00A0
+            budget: 50             | budget: 50\u200b      | 16: YAML does not treat U+200B
+            "  lease_duration"     | "\u3000lease_duration" | 20: YAML does not treat U+3000
+            lease_duration: 60s    | <<: {lease_duration: 60s} | 20: timings: the merge key '<<' is not supported
             policy: single-path    | policy: ! grep x     | 17: invalid YAML: '!' is a tag
             policy: single-path    | policy: !grep x      | 17: invalid YAML: '!grep' is a tag
             policy: single-path    | budget: 60           | 17: budget: is set more than once

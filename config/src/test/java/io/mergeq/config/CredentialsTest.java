@@ -1,6 +1,7 @@
 package io.mergeq.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,12 +71,18 @@ class CredentialsTest {
     }
 
     @Test
-    void keepsUsersAfterInvalidEdit() throws IOException {
-        Files.writeString(usersFile, "users: [");
+    void removedUserIsRefusedIfTheSameEditMakesTheFileInvalid() throws IOException {
+        Token token = Token.generate();
+        String validText = Files.readString(usersFile);
+        UsersFile.save(usersFile, List.of(new User("mei", Role.SUBMITTER, token.computeHash())));
+        assertThat(credentials.findUser(token.value())).isPresent();
 
-        assertThat(credentials.findUser(cluster.administratorToken().value()))
-                .map(User::role)
-                .contains(Role.ADMINISTRATOR);
+        Files.writeString(usersFile, validText + "  typo\n");
+        assertThatThrownBy(() -> credentials.findUser(token.value())).isInstanceOf(ConfigException.class);
+
+        Files.writeString(usersFile, validText);
+        assertThat(credentials.findUser(token.value())).isEmpty();
+        assertThat(credentials.findUser(cluster.administratorToken().value())).isPresent();
     }
 
     @Test

@@ -66,12 +66,12 @@ class ReloadingFileTest {
     }
 
     @Test
-    void parsesInvalidEditOnlyOnce() throws IOException {
+    void invalidEditWithdrawsTheContentAndIsParsedOnlyOnce() throws IOException {
         Files.writeString(revocations.getPath(), "workers: [");
 
-        assertThat(revocations.get()).isEmpty();
-        assertThat(revocations.get()).isEmpty();
-        assertThat(revocations.findProblem().orElseThrow()).contains("previous content");
+        assertThatThrownBy(revocations::get).isInstanceOf(ConfigException.class);
+        assertThatThrownBy(revocations::get).isInstanceOf(ConfigException.class);
+        assertThat(revocations.findProblem().orElseThrow()).contains("are refused");
         assertThat(readCount).isEqualTo(1);
     }
 

@@ -1,8 +1,8 @@
 package io.mergeq.coordinator;
 
 import com.google.common.base.Utf8;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.queue.Payload;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.Payload;
 import io.mergeq.git.GitChange;
 import java.util.Optional;
 import java.util.function.ToLongFunction;

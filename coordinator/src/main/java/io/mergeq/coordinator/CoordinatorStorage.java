@@ -28,6 +28,6 @@ public final class CoordinatorStorage {
                 NodeOptions.getRaftDirectory(config),
                 NodeOptions.createTransportOptions(config, config.credentials()::isWorkerToken),
                 store.prepareSnapshot()::writeTo,
-                store.getView().getControls().epoch() + 1);
+                store.getView().getCluster().getEpoch() + 1);
     }
 }

@@ -2,8 +2,8 @@ package io.mergeq.coordinator;
 
 import io.mergeq.config.ConfigException;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.mainline.QueueMode;
+import io.mergeq.core.model.QueueMode;
+import io.mergeq.core.state.ClusterView;
 
 /**
  * Stops a coordinator whose {@code repository} setting contradicts the queue. A queue lands on git once it has recorded a
@@ -27,13 +27,14 @@ final class ModeCheck {
 
     /** Throws a {@link ConfigException} on a mismatch. Until the store has caught up, a mainline commit may still follow. */
     void checkState() {
-        QueueView queue = store.getView();
-        boolean landsOnGit = queue.getMainline().getMode() == QueueMode.GIT;
+        ClusterView cluster = store.getView().getCluster();
+        boolean landsOnGit = cluster.getQueues().stream()
+                .anyMatch(queue -> queue.getMainline().getMode() == QueueMode.GIT);
         if (landsOnGit && !hasRepository) {
             throw new ConfigException(
                     "repository.url is missing, but this cluster lands on git; restore the field, or create a new cluster");
         }
-        if (!landsOnGit && hasRepository && caughtUp && queue.getNextSequence() > 0) {
+        if (!landsOnGit && hasRepository && caughtUp && cluster.getNextSequence() > 0) {
             throw new ConfigException(
                     "repository.url is set, but this cluster has simulated changes; remove the field, or create a new cluster");
         }

@@ -28,6 +28,8 @@ final class NodeOptions {
         return new ControlSettings(
                 config.nodeId(),
                 config.budget(),
+                // The backup may be that of a cluster whose build script assumes one change.
+                config.isRestored() ? 1 : config.maxGroupSize().orElse(1),
                 policy,
                 timings.leaseDuration().toMillis(),
                 timings.leaseMargin().toMillis(),

@@ -1,11 +1,15 @@
 package io.mergeq.coordinator;
 
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.PreparedSnapshot;
-import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.queue.SubmissionView;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.state.ClusterView;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.SubmissionView;
 import io.mergeq.planner.Planner;
 import io.mergeq.replication.ReplicationStatus;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -17,10 +21,21 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
- * The queue as any coordinator serves it. Methods are thread-safe and do not block. Futures fail with a
+ * One queue as any coordinator serves it; {@link #forQueue} returns the others. Methods are thread-safe and do not block. Futures fail with a
  * {@link ServiceUnavailableException} within a few seconds, and complete on internal threads that must not be blocked.
  */
 public interface QueueService {
+    /**
+     * Returns the service of {@code queue}. While that queue does not exist, its reads fail with {@link io.mergeq.api.ErrorCode#NOT_FOUND},
+     * and its commands are rejected.
+     */
+    default QueueService forQueue(QueueName queue) {
+        return new ScopedQueueService(this, queue);
+    }
+
+    default QueueName getQueueName() {
+        return QueueName.DEFAULT;
+    }
 
     /** Commits {@code command} through the leader, and returns its rejection if the state machine refused it. */
     default CompletableFuture<Optional<Rejection>> executeCommand(Command command) {
@@ -40,10 +55,18 @@ public interface QueueService {
     <T> CompletableFuture<T> readState(Function<QueueView, T> reader);
 
     /** Like {@link #readState}, but on the planner's thread and its copy of the queue. */
-    <T> CompletableFuture<T> readPlanner(BiFunction<QueueView, Planner, T> reader);
+    default <T> CompletableFuture<T> readPlanner(BiFunction<QueueView, Planner, T> reader) {
+        return readPlanner(getQueueName(), reader);
+    }
+
+    <T> CompletableFuture<T> readPlanner(QueueName queue, BiFunction<QueueView, Planner, T> reader);
 
     /** Like {@link #readState}, for a reader that needs payloads. */
-    <T> CompletableFuture<T> readQueue(BiFunction<QueueView, SubmissionView, T> reader);
+    default <T> CompletableFuture<T> readQueue(BiFunction<QueueView, SubmissionView, T> reader) {
+        return readQueue(getQueueName(), reader);
+    }
+
+    <T> CompletableFuture<T> readQueue(QueueName queue, BiFunction<QueueView, SubmissionView, T> reader);
 
     default <T> CompletableFuture<T> readSubmissions(Function<SubmissionView, T> reader) {
         return readQueue((queue, submissions) -> reader.apply(submissions));
@@ -53,7 +76,11 @@ public interface QueueService {
      * Runs {@code reader} on the read copy of the queue and its thread, so that it delays no command. It needs no quorum and
      * has no timeout. A call that follows a {@link #readState} is linearizable.
      */
-    <T> CompletableFuture<T> readCopy(BiFunction<QueueView, SubmissionView, T> reader);
+    default <T> CompletableFuture<T> readCopy(BiFunction<QueueView, SubmissionView, T> reader) {
+        return readCopy(getQueueName(), reader);
+    }
+
+    <T> CompletableFuture<T> readCopy(QueueName queue, BiFunction<QueueView, SubmissionView, T> reader);
 
     /** Captures the whole state, once every command committed before this call is applied here. */
     CompletableFuture<PreparedSnapshot> prepareSnapshot();
@@ -61,14 +88,37 @@ public interface QueueService {
     /** Returns the local final changes and events. A query that follows a {@link #readState} is linearizable. */
     HistoryReader getHistory();
 
-    /** Completes normally when the local history has an event after {@code sequence}, or after {@code timeout}. */
+    /**
+     * Completes normally when the local history has an event after {@code sequence}, or after {@code timeout}. A service from {@link #forQueue}
+     * waits for an event of its queue.
+     */
     CompletableFuture<Void> awaitEventAfter(long sequence, Duration timeout);
+
+    /** Like {@link #awaitEventAfter(long, Duration)}, for an event of {@code queue}. */
+    CompletableFuture<Void> awaitEventAfter(QueueName queue, long sequence, Duration timeout);
+
+    /** Returns a number that rises with each local event of {@code queue}, to the sequence of that event. It rises with a snapshot too. */
+    long getLastEventSequence(QueueName queue);
+
+    /** Returns the queue {@code name}, or throws the error of a read of an unknown queue. */
+    static QueueView requireQueue(ClusterView cluster, QueueName name) {
+        QueueView queue = cluster.findQueue(name);
+        if (queue == null) {
+            throw new ApiException(ErrorCode.NOT_FOUND, "queue " + name + " does not exist");
+        }
+        return queue;
+    }
 
     /** Completes, without a timeout, with the last event sequence at the end of this node's replay. Later events are new. */
     CompletableFuture<Long> awaitReadySequence();
 
     /** Returns this node's own view of the cluster, without contacting other nodes. */
     ReplicationStatus getNodeStatus();
+
+    /** Returns false if the cluster has never been restored or recovered, without reading its state. */
+    default boolean hasPredecessor() {
+        return true;
+    }
 
     /** Returns a recent measurement of how long a free slot waits for the leader's planner, or 0 if there is none. */
     default long getPlanningDelayMs() {

@@ -6,7 +6,7 @@ import io.mergeq.coordinator.control.QueueReplica;
 import io.mergeq.coordinator.storage.CheckpointVerifier;
 import io.mergeq.coordinator.storage.PreparedSnapshot;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.RulesVersion;
+import io.mergeq.core.model.RulesVersion;
 import io.mergeq.loop.ThreadEventLoop;
 import io.mergeq.protocol.storage.CommandBatchCodec;
 import io.mergeq.replication.CapturedSnapshot;
@@ -68,13 +68,8 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
     }
 
     @Override
-    public boolean allowsMembershipChanges() {
-        return rulesVersion >= RulesVersion.V2;
-    }
-
-    @Override
-    public boolean allowsFences() {
-        return rulesVersion >= RulesVersion.V4;
+    public boolean areMembersUpgraded() {
+        return rulesVersion >= RulesVersion.MIN_WRITABLE;
     }
 
     @Override

@@ -13,10 +13,12 @@ import {
   createLegend,
   createNote,
   createTable,
+  createQueueLink,
   createTargetLink,
 } from "../components.js";
 import { createLogButton } from "../build-log.js";
 import { formatCount, formatDateTime, formatDuration, formatEnum, formatProbability } from "../format.js";
+import { DEFAULT_QUEUE } from "../routes.js";
 
 export function createDetailCard(change) {
   const { verdict, branch } = change;
@@ -24,8 +26,10 @@ export function createDetailCard(change) {
     "Details",
     createFieldList({
       Change: change.id,
+      Queue: change.queue !== DEFAULT_QUEUE && createQueueLink(change.queue),
       Author: change.author,
       Submitter: change.submitter,
+      Qualified: change.qualified_at_ms && formatDateTime(change.qualified_at_ms),
       Accepted: formatDateTime(change.accepted_at_ms),
       Branch: branch && `${branch.ref} at ${branch.commit.slice(0, 12)}`,
       "Pull request": branch?.pull_request_url && createExternalLink(branch.pull_request_url, branch.pull_request_url),
@@ -33,7 +37,7 @@ export function createDetailCard(change) {
       "Lines changed": formatCount(change.lines_changed),
       Targets: branch?.all_targets_reason
         ? `all, because ${branch.all_targets_reason}`
-        : createInlineList(change.targets, createTargetLink),
+        : createInlineList(change.targets, (target) => createTargetLink(target, change.queue)),
       "Deciding build": verdict?.build,
       "Failed target": verdict?.target,
       "Probably conflicts with": verdict?.conflicts_with && createChangeLink(verdict.conflicts_with),
@@ -87,6 +91,12 @@ export function createBuildCard(change, endMs) {
       ...(change.builds.some((build) => build.hinted_changes) && {
         "Errors point to": (build) => createInlineList(build.hinted_changes ?? [], createChangeLink),
       }),
+      ...(change.builds.some((build) => build.members) && {
+        "Built with": (build) => createInlineList((build.members ?? []).filter((id) => id !== change.id), createChangeLink),
+      }),
+      ...(change.builds.some((build) => build.reused_passes) && {
+        Skips: (build) => (build.reused_passes ?? []).map(describeReusedPass).join("; "),
+      }),
       Duration: (build) => formatDuration((build.finished_at_ms ?? endMs) - build.funded_at_ms),
       "Assumes landed": (build) => createInlineList(build.assumes_landed, createChangeLink, build.assumes_landed_count),
       "Assumes not landed": (build) =>
@@ -98,12 +108,51 @@ export function createBuildCard(change, endMs) {
   );
 }
 
+function describeReusedPass({ build, job, targets }) {
+  const subject = targets.length === 1 ? targets[0] : `${targets.length} targets`;
+  return `${subject}${job ? ` of ${job}` : ""}, passed in ${build}`;
+}
+
+/** Returns the tests that failed in the builds that did not pass, each with its latest message, or false if there are none. */
+export function createFailedTestCard(change) {
+  const testsByKey = new Map();
+  for (const build of change.builds.filter(({ result }) => result !== "passed").reverse()) {
+    for (const test of build.failed_tests ?? []) {
+      const key = JSON.stringify([test.target, test.name]);
+      testsByKey.set(key, testsByKey.get(key) ?? { ...test, key, builds: [] });
+      testsByKey.get(key).builds.push(build.id);
+    }
+  }
+  return (
+    testsByKey.size > 0 &&
+    createCard(
+      "Failed tests",
+      createTable([...testsByKey.values()], (test) => test.key, "", {
+        Test: (test) => test.name,
+        Target: (test) => test.target,
+        Builds: (test) => createInlineList(test.builds),
+        Message: (test) => test.message && createGroup("test-message", test.message),
+      }),
+    )
+  );
+}
+
+/** Returns the control that opens the log of the build that decided `change`. */
+export function createVerdictLog({ builds, verdict }) {
+  return createRunLog(builds.find((build) => build.id === verdict.build) ?? {}, verdict.build);
+}
+
+/** The team's CI keeps the logs of its runs. */
+function createRunLog({ worker, job_url }, runId) {
+  return worker === "(ci)" ? job_url && createExternalLink(job_url, "Log on the CI") : createLogButton(runId);
+}
+
 function createJobTable(jobs) {
   return createTable(jobs, (job) => `${job.build}/${job.name}`, "", {
     Build: (job) => job.build,
     Job: (job) => createExternalLink(job.job_url, job.name),
     Result: (job) => createBadge(job.state),
     Worker: (job) => job.worker,
-    Log: (job) => job.run && createLogButton(job.run),
+    Log: (job) => job.run && createRunLog(job, job.run),
   });
 }

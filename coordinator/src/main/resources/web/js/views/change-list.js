@@ -12,6 +12,7 @@ import {
 } from "../components.js";
 import { createElement, updateChildren } from "../dom.js";
 import { formatCount, formatDuration } from "../format.js";
+import { formatRoute, getRouteParameters, getSelectedQueue } from "../routes.js";
 
 const PAGE_SIZE = 25;
 const INPUT_DELAY_MS = 120;
@@ -26,7 +27,7 @@ const STATE_LABELS = {
 
 /** Returns the filters and the offset. They are in the URL, so that a link, a reload and Back restore them. */
 function getSelection() {
-  const parameters = new URLSearchParams(location.hash.replace(/^[^?]*/, ""));
+  const parameters = getRouteParameters();
   const state = parameters.get("state");
   return {
     query: parameters.get("query") ?? "",
@@ -39,8 +40,8 @@ function getSelection() {
 const omitDefaults = (selection) => Object.entries(selection).filter(([, value]) => value);
 
 function updateSelection(fields) {
-  const query = new URLSearchParams(omitDefaults({ ...getSelection(), offset: 0, ...fields })).toString();
-  history.replaceState(null, "", query ? `#/?${query}` : "#/");
+  const parameters = omitDefaults({ ...getSelection(), offset: 0, ...fields });
+  history.replaceState(null, "", formatRoute("#/", getSelectedQueue(), parameters));
   dispatchEvent(new Event("refresh"));
 }
 
@@ -77,7 +78,7 @@ function createResults({ changes, match_count, time_ms }) {
         ...(changes.some((change) => change.title) && { Title: (change) => change.title }),
         Author: (change) => change.author,
         State: createChangeBadges,
-        "In queue": (change) => formatDuration((change.resolved_at_ms ?? time_ms) - change.accepted_at_ms),
+        "In queue": (change) => formatDuration((change.resolved_at_ms ?? time_ms) - (change.qualified_at_ms ?? change.accepted_at_ms)),
         Targets: (change) => formatCount(change.target_count),
         Dependencies: (change) => formatIfPending(change, change.dependency_count),
         Builds: (change) => formatIfPending(change, change.running_build_count),
@@ -109,7 +110,8 @@ export function createChangeList() {
   const results = createElement("div", { class: "stack", id: "changes" });
   return {
     element: createCard("Changes", createGroup("toolbar", searchInput, targetInput, stateSelect), results),
-    fetchData: () => getJson("change-search", omitDefaults({ ...getSelection(), limit: PAGE_SIZE })),
+    fetchData: () =>
+      getJson("change-search", omitDefaults({ ...getSelection(), queue: getSelectedQueue(), limit: PAGE_SIZE })),
     renderData: (page) => updateChildren(results, createResults(page)),
   };
 }

@@ -1,12 +1,17 @@
 // The explanation of one change.
 
 import { getJson, postControl, postJson } from "../api.js";
-import { createLogButton } from "../build-log.js";
 import { createBanner, createChangeBadges, createGroup, createInlineList, createMetric } from "../components.js";
 import { createActionButton } from "../dialogs.js";
 import { createElement, updateChildren } from "../dom.js";
 import { formatChangePath, formatCount, formatDuration, formatProbability } from "../format.js";
-import { createBuildCard, createDependencyCard, createDetailCard } from "./change-cards.js";
+import {
+  createBuildCard,
+  createDependencyCard,
+  createDetailCard,
+  createFailedTestCard,
+  createVerdictLog,
+} from "./change-cards.js";
 
 function createActions({ change, stacked_changes }, queue, user) {
   const path = formatChangePath(change.id);
@@ -63,7 +68,7 @@ function createExplanation(explanation, queue, user) {
         explanation.summary,
         change.state === "failed" &&
           change.branch &&
-          change.verdict.build && [" ", createLogButton(change.verdict.build)],
+          change.verdict.build && [" ", createVerdictLog(change)],
       ),
       warning && createBanner("failed", warning),
     ),
@@ -80,7 +85,7 @@ function createExplanation(explanation, queue, user) {
       ],
       createMetric(
         "Time in queue",
-        formatDuration(endMs - change.accepted_at_ms),
+        formatDuration(endMs - (change.qualified_at_ms ?? change.accepted_at_ms)),
         change.verdict ? "until its verdict" : "so far",
       ),
       createMetric(
@@ -90,6 +95,7 @@ function createExplanation(explanation, queue, user) {
       ),
     ),
     explanation.graph.length > 0 && createDependencyCard(explanation),
+    createFailedTestCard(change),
     createBuildCard(change, endMs),
     createDetailCard(change),
   ];
@@ -105,7 +111,8 @@ export function createChangeView(id, user) {
         getJson(`${formatChangePath(id)}/explanation`).catch((error) =>
           ["not_found", "invalid_request"].includes(error.code) ? null : Promise.reject(error),
         ),
-        getJson("queue"),
+        // Only the controls need the summary.
+        user.administrator && getJson("queue"),
       ]),
     renderData: ([explanation, queue]) =>
       updateChildren(

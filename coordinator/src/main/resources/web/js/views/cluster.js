@@ -5,6 +5,7 @@ import { getJson } from "../api.js";
 import { createBadge, createCard, createFieldList, createGroup, createNote, createTable } from "../components.js";
 import { createElement, updateChildren } from "../dom.js";
 import { formatCount } from "../format.js";
+import { DEFAULT_QUEUE, getSelectedQueue } from "../routes.js";
 import { createControlRecord, createQueueControls } from "./controls.js";
 import { createWorkerList } from "./workers.js";
 
@@ -35,6 +36,7 @@ function createControlCard(queue, user) {
   return createCard(
     "Controls",
     createFieldList({
+      Queue: (queue.queue !== DEFAULT_QUEUE || queue.queue_count > 1) && queue.queue,
       Landing: queue.landing_pause ? "paused" : "enabled",
       Budget:
         formatCount(budget) +
@@ -66,7 +68,12 @@ export function createClusterView(user) {
     title: "Cluster",
     element: createGroup("stack", overview, workerList.element, controlRecord.element),
     fetchData: () =>
-      Promise.all([getJson("queue"), getJson("coordinators"), getJson("cluster"), controlRecord.fetchData()]),
+      Promise.all([
+        getJson("queue", { queue: getSelectedQueue() }),
+        getJson("coordinators"),
+        getJson("cluster"),
+        controlRecord.fetchData(),
+      ]),
     renderData([queue, { coordinators }, cluster, controlPage]) {
       [latestQueue, latestCoordinators] = [queue, coordinators];
       renderOverview((coordinator) => getCoordinatorState(coordinator, true));

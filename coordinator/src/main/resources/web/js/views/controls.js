@@ -5,26 +5,28 @@ import { createButton, createCard, createChangeLink, createGroup, createTable } 
 import { createActionButton } from "../dialogs.js";
 import { updateChildren } from "../dom.js";
 import { formatCount, formatDateTime, formatEnum } from "../format.js";
+import { getSelectedQueue } from "../routes.js";
 
 const PAGE_SIZE = 20;
 
 export function createQueueControls(queue) {
+  const postQueueControl = (path, body) => postControl(path, queue, body, { queue: queue.queue });
   const pause = {
     label: "Pause landing",
     description: "Nothing lands until landing is resumed. Builds continue. Every user sees the reason.",
     input: { placeholder: "Reason" },
-    applyAction: (reason) => postControl("queue/pause", queue, { reason }),
+    applyAction: (reason) => postQueueControl("queue/pause", { reason }),
   };
   const pauseExceptUrgent = {
     ...pause,
     label: "Land only urgent changes",
     description: "Only urgent changes land until landing is resumed. Builds continue. Every user sees the reason.",
-    applyAction: (reason) => postControl("queue/pause", queue, { reason, allow_urgent: true }),
+    applyAction: (reason) => postQueueControl("queue/pause", { reason, allow_urgent: true }),
   };
   const resume = {
     label: "Resume landing",
     description: `This ends the pause by ${queue.landing_pause?.actor}: ${queue.landing_pause?.reason}`,
-    applyAction: () => postControl("queue/resume", queue),
+    applyAction: () => postQueueControl("queue/resume"),
   };
   const setBudget = {
     label: "Set budget",
@@ -53,10 +55,26 @@ function describeControl(event) {
       return `Paused landing${event.allow_urgent ? ", except for urgent changes" : ""}: ${event.reason}`;
     case "landing_resumed":
       return "Resumed landing";
+    case "rollback_decided":
+      return event.action === "push" ? "Had the lost commits pushed again" : "Accepted the loss of commits on the remote";
     case "budget_changed":
       return `Set the budget to ${formatCount(event.budget)}`;
     case "worker_drain_changed":
       return `${event.drained ? "Drained" : "Undrained"} ${event.worker}`;
+    case "test_quarantined":
+      return `Quarantined ${event.test} until ${formatDateTime(event.until_ms)}${event.reason && `: ${event.reason}`}`;
+    case "test_quarantine_ended":
+      return `Ended the quarantine of ${event.test}`;
+    case "queue_set":
+      return `Set queue ${event.name}`;
+    case "queue_removed":
+      return `Removed queue ${event.name}`;
+    case "confirmation_required":
+      return "Held every pending change until it is confirmed";
+    case "changes_confirmed":
+      return event.changes.length === 1
+        ? ["Confirmed ", createChangeLink(event.changes[0])]
+        : `Confirmed ${formatCount(event.changes.length)} changes`;
     case "urgency_changed":
       return [event.urgent ? "Marked urgent: " : "Cleared urgency: ", createChangeLink(event.change)];
     default:
@@ -68,6 +86,7 @@ function createControlTable(events) {
   return createTable(events, (event) => JSON.stringify(event), "No control has been used.", {
     Time: (event) => createGroup("list", formatDateTime(event.time_s * 1000)),
     User: (event) => event.actor,
+    ...(events.some((event) => event.queue) && { Queue: (event) => event.queue ?? event.name }),
     Action: describeControl,
   });
 }
@@ -87,7 +106,12 @@ export function createControlRecord() {
     );
   return {
     element: createCard("Uses of controls", content),
-    fetchData: () => getJson("controls", { limit: PAGE_SIZE, ...(cursors.length > 0 && { cursor: cursors.at(-1) }) }),
+    fetchData: () =>
+      getJson("controls", {
+        queue: getSelectedQueue(),
+        limit: PAGE_SIZE,
+        ...(cursors.length > 0 && { cursor: cursors.at(-1) }),
+      }),
     renderData: ({ events, next_cursor }) =>
       updateChildren(
         content,

@@ -7,7 +7,9 @@ import { createLatencyChart } from "../charts/latency.js";
 import { createCard, createGroup, createMetric, createNote, createTable, createTargetLink } from "../components.js";
 import { updateChildren } from "../dom.js";
 import { formatCount, formatDuration, formatEnum } from "../format.js";
+import { DEFAULT_QUEUE, getSelectedQueue } from "../routes.js";
 import { createChangeList } from "./change-list.js";
+import { createTestCards } from "./tests.js";
 
 function createTotals(queue, latency) {
   const createLatencyMetric = (name) =>
@@ -27,8 +29,8 @@ function createTotals(queue, latency) {
     ),
     createMetric(
       "Builds",
-      formatCount(queue.running_build_count + queue.cancelling_build_count),
-      `of a budget of ${formatCount(queue.budget)}`,
+      formatCount(queue.queue_slot_count),
+      `of a ${queue.queue_count > 1 ? "shared " : ""}budget of ${formatCount(queue.budget)}`,
     ),
     createLatencyMetric("p50"),
     createLatencyMetric("p99"),
@@ -86,11 +88,13 @@ export function createQueueView() {
   const overview = createGroup("stack");
   const targets = createGroup("stack");
   const changeList = createChangeList();
+  const parameters = { queue: getSelectedQueue() };
   return {
-    title: "Queue",
+    title: parameters.queue === DEFAULT_QUEUE ? "Queue" : parameters.queue,
     element: createGroup("stack", overview, createGroup("split", changeList.element, targets)),
-    fetchData: () => Promise.all([getJson("queue"), getJson("statistics"), changeList.fetchData()]),
-    renderData([queue, statistics, changePage]) {
+    fetchData: () =>
+      Promise.all([...["queue", "statistics", "tests"].map((path) => getJson(path, parameters)), changeList.fetchData()]),
+    renderData([queue, statistics, tests, changePage]) {
       const latencyCard = createCard("Submit-to-land latency", createLatencyChart(statistics.latency_history));
       const budgetCard = createCard("Budget use", createBudgetChart(statistics.budget_use, queue));
       updateChildren(
@@ -98,6 +102,7 @@ export function createQueueView() {
         createQueueAlerts(queue),
         createTotals(queue, statistics.latency),
         createGroup("split", latencyCard, budgetCard),
+        createTestCards(tests),
       );
       updateChildren(targets, createTargetCards(statistics), createCostCards(statistics));
       changeList.renderData(changePage);

@@ -6,8 +6,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.mapping.LogEventMapper;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.Transition;
 import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.QueueName;
 import io.mergeq.protocol.storage.CommandBatchCodec;
 import java.io.IOException;
 
@@ -34,8 +35,8 @@ public final class GoldenLog {
                 rejections.add(transition.rejection().reason().name());
             }
             for (QueueEvent event : transition.events()) {
-                events.add(ApiJson.MAPPER.readTree(
-                        ApiJson.formatJson(LogEventMapper.toLogEntry(transition.timeMs(), event, store.getView()))));
+                events.add(ApiJson.MAPPER.readTree(ApiJson.formatJson(
+                        LogEventMapper.toLogEntry(transition.timeMs(), QueueName.DEFAULT, event, store.getView()))));
             }
         }
         return result;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.mergeq.api.ApiJson;
-import io.mergeq.core.RulesVersion;
+import io.mergeq.core.model.RulesVersion;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -3,14 +3,18 @@ package io.mergeq.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.BranchSubmission;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.InMemoryChangeHistory;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.AuthorRules;
+import io.mergeq.core.model.BranchSubmission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.QueueSettings;
+import io.mergeq.core.model.Submission;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +50,19 @@ class BranchSubmissionManagerTest {
         assertThat(submitBranch("b", 1, 2)).isFalse();
     }
 
+    @Test
+    void authorAtLimitMayOnlySupersedeOwnChange() {
+        machine.applyCommand(
+                0,
+                new Control.SetQueue(
+                        QueueName.DEFAULT,
+                        QueueSettings.INITIAL.withAuthorRules(new AuthorRules(List.of(), 1)),
+                        "admin"));
+
+        assertThat(submitBranch("b", 1)).isFalse();
+        assertThat(submitBranch("b", 1, new ChangeId("a"), List.of())).isTrue();
+    }
+
     private void moveMainline(String oldCommit, String commit) {
         var update = new MainlineUpdate(oldCommit, commit, false, List.of(), false, List.of(), List.of());
         machine.applyCommand(
@@ -53,6 +70,10 @@ class BranchSubmissionManagerTest {
     }
 
     private boolean submitBranch(String id, long expectedSequence, Integer... keys) {
+        return submitBranch(id, expectedSequence, null, List.of(keys));
+    }
+
+    private boolean submitBranch(String id, long expectedSequence, ChangeId supersedes, List<Integer> keys) {
         var spec = new ChangeSpec(new ChangeId(id), "ada", "", List.of("x"), 1, null);
         var submission = new Submission(spec, new Payload("test", "", List.of()), "ada", id);
         var branch = new BranchSubmission(
@@ -60,10 +81,10 @@ class BranchSubmissionManagerTest {
                 expectedSequence,
                 "first",
                 1,
-                null,
+                supersedes,
                 false,
                 null,
-                List.of(keys),
+                keys,
                 List.of(),
                 List.of(),
                 List.of());

@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Command;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.RulesVersion;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,19 @@ class BuildHintTest {
                 .filteredOn(QueueEvent.BuildFinished.class::isInstance)
                 .extracting(event -> ((QueueEvent.BuildFinished) event).report())
                 .containsExactly(rulesVersion >= RulesVersion.V3 ? report : FAILURE);
+    }
+
+    /** Release 0.5 decodes neither field, and may have the same log. */
+    @ParameterizedTest
+    @ValueSource(ints = {RulesVersion.V4, RulesVersion.V5})
+    void storesTheStopReasonAndThePassedCheckOnlyFromRulesVersion5(int rulesVersion) {
+        BuildReport timeout = BuildReport.createTimeout(List.of("t"), "5m");
+        BuildReport report = new BuildReport(BuildResult.FAILED, List.of("t"), timeout.message()).withPassedCheck(true);
+
+        assertThat(reportFailure(rulesVersion, report))
+                .filteredOn(QueueEvent.BuildFinished.class::isInstance)
+                .extracting(event -> ((QueueEvent.BuildFinished) event).report())
+                .containsExactly(rulesVersion >= RulesVersion.V5 ? report : timeout);
     }
 
     @Test

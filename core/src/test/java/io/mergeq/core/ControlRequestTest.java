@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.queue.ControlState;
-import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.state.ControlRequests;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,12 +47,12 @@ class ControlRequestTest {
 
     @Test
     void rejectsVersionsOutsideTheRetainedRange() {
-        for (int version = 0; version <= ControlState.MAX_REQUEST_COUNT; version++) {
+        for (int version = 0; version <= ControlRequests.MAX_REQUEST_COUNT; version++) {
             applyControl(new Control.SetBudget(version, "ada"), version);
         }
 
         assertStale(applyControl(PAUSE, 0));
-        assertStale(applyControl(PAUSE, ControlState.MAX_REQUEST_COUNT + 2));
+        assertStale(applyControl(PAUSE, ControlRequests.MAX_REQUEST_COUNT + 2));
         assertThat(applyControl(PAUSE, 1).rejection()).isNull();
     }
 

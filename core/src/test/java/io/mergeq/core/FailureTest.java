@@ -5,22 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Verdict;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.Verdict;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class FailureTest {
-    private final TestQueue queue = new TestQueue();
+public class FailureTest {
+    private final TestQueue queue = createQueue();
+
+    /** Returns a queue that weighs the evidence itself. The planner's tests repeat these with a leader that does. */
+    protected TestQueue createQueue() {
+        return TestQueue.createWithRules(RulesVersion.V4);
+    }
 
     @BeforeEach
     void submitConflictingChanges() {
@@ -97,7 +102,7 @@ class FailureTest {
 
     @Test
     void changeDoesNotFailForADependencyThatDoesNotLand() {
-        queue.runFailingBuilds("b", VerdictRules.MAX_MATCHING_FAILURES, "x");
+        queue.runFailingBuilds("b", TestQueue.MAX_MATCHING_FAILURES, "x");
         queue.assertCannotFail("b");
         queue.cancelChange("a");
         queue.assertCannotFail("b");
@@ -130,7 +135,7 @@ class FailureTest {
     @Test
     void matchingProbePassOverridesFailuresUpToTheFailureLimit() {
         queue.finishBuild(queue.fundBuild("a", BuildKind.PROBE), BuildResult.PASSED);
-        queue.runFailingBuilds("a", VerdictRules.MAX_MATCHING_FAILURES - 1, "x");
+        queue.runFailingBuilds("a", TestQueue.MAX_MATCHING_FAILURES - 1, "x");
         queue.assertCannotFail("a");
         queue.runFailingBuilds("a", 1, "x");
         assertThat(queue.findFailureReason("a")).isEqualTo(FailureReason.BUILD_FAILED);
@@ -155,7 +160,7 @@ class FailureTest {
     void failureLimitDecidesAsSoonAsTheDependencyOnTheFailedTargetLands() {
         queue.submitChange("other", "z");
         queue.submitChange("head", "y", "z");
-        queue.runFailingBuilds("head", VerdictRules.MAX_MATCHING_FAILURES, "z");
+        queue.runFailingBuilds("head", TestQueue.MAX_MATCHING_FAILURES, "z");
         assertThat(queue.findVerdict("head")).isNull();
 
         queue.landChange("other");
@@ -165,10 +170,10 @@ class FailureTest {
 
     @Test
     void mergeConflictOfADependencyThatLandsIsNoEvidence() {
-        TestQueue queue = new TestQueue();
+        TestQueue queue = createQueue();
         queue.submitChange("dependency", "x");
         queue.submitChange("head", "x");
-        for (int index = 0; index < VerdictRules.MAX_MATCHING_FAILURES; index++) {
+        for (int index = 0; index < TestQueue.MAX_MATCHING_FAILURES; index++) {
             queue.failMerge(queue.fundPath("head"), "dependency");
         }
 
@@ -180,7 +185,7 @@ class FailureTest {
 
     @Test
     void failuresThatOneOutageEndedAfterTheCheckDoNotFailTheChange() {
-        TestQueue queue = new TestQueue();
+        TestQueue queue = createQueue();
         queue.submitChange("head", "x");
         BuildSpec first = queue.fundPath("head");
         queue.passMainlineChecks();
@@ -194,7 +199,7 @@ class FailureTest {
 
     @Test
     void checkAfterAFailureWithoutALandedDependencyConfirmsNothing() {
-        TestQueue queue = new TestQueue();
+        TestQueue queue = createQueue();
         queue.submitChange("provider", "x");
         queue.submitChange("consumer", "x");
         queue.finishBuild(queue.fundPath("consumer", "provider"), BuildResult.FAILED, "x");

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.JobClaim;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.JobClaim;
+import io.mergeq.core.model.SessionId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -43,13 +43,13 @@ class JobClaimTest {
         assertThat(queue.fundPath("a").session()).isEqualTo(worker);
         BuildSpec beforeClaim = queue.fundPath("b");
         queue.applyCommand(new Command.ClaimSession(olderJob, CLAIM));
-        assertThat(queue.getLedger().getSessionBuilds(olderJob))
-                .map(build -> build.getRecord().jobUrl())
+        assertThat(queue.getLedger().getCluster().getSessionRuns(olderJob))
+                .map(run -> run.findBuild().getRecord().jobUrl())
                 .containsExactly(CLAIM.url());
         queue.finishBuild(beforeClaim, BuildResult.PASSED);
         queue.fundPath("c");
-        assertThat(queue.getLedger().getSessionBuilds(olderJob))
-                .map(build -> build.getRecord().jobUrl())
+        assertThat(queue.getLedger().getCluster().getSessionRuns(olderJob))
+                .map(run -> run.findBuild().getRecord().jobUrl())
                 .containsExactly(CLAIM.url());
     }
 

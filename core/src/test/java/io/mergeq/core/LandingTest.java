@@ -4,14 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
+import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.CancelReason;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,8 +60,9 @@ class LandingTest {
         queue.runFailingBuilds("a", 2, "x");
         List<QueueEvent> events = queue.failChange("a");
 
-        assertThat(events.get(0)).isInstanceOf(QueueEvent.ChangeResolved.class);
-        assertThat(events.subList(1, events.size()))
+        assertThat(events.get(0)).isInstanceOf(AttributionEvent.FailureConfirmed.class);
+        assertThat(events.get(1)).isInstanceOf(QueueEvent.ChangeResolved.class);
+        assertThat(events.subList(2, events.size()))
                 .isEqualTo(builds.stream()
                         .map(build -> new QueueEvent.BuildCancelRequested(build, CancelReason.REFUTED))
                         .toList());
@@ -71,8 +73,8 @@ class LandingTest {
 
     private int countSlotsWithoutBuildsOfChanges() {
         return queue.getLedger().getFreeSlotCount()
-                + queue.getLedger().countBuilds(BuildKind.MAINLINE_CHECK, BuildState.RUNNING)
-                + queue.getLedger().countBuilds(BuildKind.MAINLINE_CHECK, BuildState.CANCELLING);
+                + queue.getLedger().getCluster().countRuns(BuildKind.MAINLINE_CHECK, BuildState.RUNNING)
+                + queue.getLedger().getCluster().countRuns(BuildKind.MAINLINE_CHECK, BuildState.CANCELLING);
     }
 
     @Test

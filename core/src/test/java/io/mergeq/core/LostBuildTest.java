@@ -2,25 +2,29 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.attribution.LostBuilds;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SessionId;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class LostBuildTest {
-    private TestQueue queue = new TestQueue();
+public class LostBuildTest {
+    private TestQueue queue = createQueue();
+
+    /** Returns a queue that weighs the evidence itself. The planner's tests repeat these with a leader that does. */
+    protected TestQueue createQueue() {
+        return TestQueue.createWithRules(RulesVersion.V4);
+    }
 
     @BeforeEach
     void submitChange() {
@@ -30,7 +34,7 @@ class LostBuildTest {
     @Test
     void repeatedLossesOnDistinctWorkersFailTheChange() {
         queue.openSession("second", 1);
-        loseBuildsWhileOthersComplete(VerdictRules.MAX_LOST_BUILDS - 1);
+        loseBuildsWhileOthersComplete(TestQueue.MAX_LOST_BUILDS - 1);
         assertThat(queue.findVerdict("a")).isNull();
         loseBuildsWhileOthersComplete(1);
         assertThat(queue.findFailureReason("a")).isEqualTo(FailureReason.BUILDS_LOST);
@@ -42,13 +46,13 @@ class LostBuildTest {
         queue.openSession("drained", 1);
         queue.applyCommand(new Control.SetWorkerDrained("drained", true, "admin"));
         queue.applyCommand(new Command.SetSessionSuspected(queue.openSession("suspected", 1), true));
-        loseBuildsWhileOthersComplete(VerdictRules.MAX_LOST_BUILDS);
+        loseBuildsWhileOthersComplete(TestQueue.MAX_LOST_BUILDS);
         assertThat(queue.findFailureReason("a")).isEqualTo(FailureReason.BUILDS_LOST);
     }
 
     @Test
     void lossesOnOneOfTwoWorkersDoNotFailTheChange() {
-        loseBuildsWhileOthersComplete(VerdictRules.MAX_LOST_BUILDS - 1);
+        loseBuildsWhileOthersComplete(TestQueue.MAX_LOST_BUILDS - 1);
         BuildSpec build = queue.fundPath("a");
         queue.openSession("second", 1);
         queue.finishBuild(build, BuildResult.LOST);
@@ -59,7 +63,7 @@ class LostBuildTest {
 
     @Test
     void lossesOnTheOnlyWorkerFailTheChange() {
-        loseBuildsWhileOthersComplete(VerdictRules.MAX_LOST_BUILDS);
+        loseBuildsWhileOthersComplete(TestQueue.MAX_LOST_BUILDS);
 
         assertThat(queue.findFailureReason("a")).isEqualTo(FailureReason.BUILDS_LOST);
     }
@@ -82,34 +86,13 @@ class LostBuildTest {
     }
 
     @Test
-    void speculationStopsAfterFiveIncidentsHoweverManyBuildsEachLoses() {
-        queue.submitChange("b", "x");
-        List<Boolean> isStopped = new ArrayList<>();
-        for (int incident = 0; incident < 5; incident++) {
-            List<BuildSpec> builds = new ArrayList<>(List.of(queue.fundPath("b")));
-            for (int index = 0; index < BuildKind.MAX_HEDGES; index++) {
-                builds.add(queue.fundBuild("b", BuildKind.HEDGE));
-            }
-            builds.add(queue.fundPath("b", "a"));
-            for (int index = 0; index < BuildKind.MAX_HEDGES; index++) {
-                builds.add(queue.fundBuild("b", BuildKind.HEDGE, "a"));
-            }
-            builds.forEach(build -> queue.finishBuild(build, BuildResult.LOST));
-            isStopped.add(
-                    LostBuilds.isRepeatedlyLost(queue.getView().findPendingChange(new ChangeId("b")), queue.getView()));
-        }
-
-        assertThat(isStopped).containsExactly(false, false, false, false, true);
-    }
-
-    @Test
     void lossesBeforeTheCheckHasPassedDoNotFailTheChange() {
         queue.finishBuild(queue.fundPath("a"), BuildResult.LOST);
         BuildSpec check = queue.fundCheck("a", "x");
-        for (int index = 1; index < VerdictRules.MAX_LOST_BUILDS; index++) {
+        for (int index = 1; index < TestQueue.MAX_LOST_BUILDS; index++) {
             queue.finishBuild(queue.fundPath("a"), BuildResult.LOST);
         }
-        loseConfirmations(VerdictRules.MAX_LOST_BUILDS);
+        loseConfirmations(TestQueue.MAX_LOST_BUILDS);
         queue.finishBuild(check, BuildResult.PASSED);
 
         queue.assertCannotFail("a");
@@ -122,7 +105,7 @@ class LostBuildTest {
         queue.openSession("second", 1);
         queue.finishBuild(queue.fundPath("a"), BuildResult.LOST);
         queue.finishBuild(queue.fundPath("a"), BuildResult.LOST);
-        loseBuildsWhileOthersComplete(VerdictRules.MAX_LOST_BUILDS);
+        loseBuildsWhileOthersComplete(TestQueue.MAX_LOST_BUILDS);
         assertThat(queue.findFailureReason("a")).isEqualTo(FailureReason.BUILDS_LOST);
     }
 

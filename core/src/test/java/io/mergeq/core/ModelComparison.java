@@ -3,15 +3,17 @@ package io.mergeq.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.ReferenceModel.ModelBuild;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.QueuePosition;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.SlotLedger;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,27 +35,44 @@ final class ModelComparison {
         assertThat(getIds(queue.getPendingChanges())).isEqualTo(model.order);
         assertThat(getIds(queue.listChangesByAuthor("author"))).isEqualTo(getIds(queue.getPendingAndHeldChanges()));
         assertThat(model.order)
-                .isEqualTo(model.specs.keySet().stream()
-                        .filter(model.order::contains)
-                        .sorted(Comparator.comparing(id -> !model.isPrioritized(id)))
-                        .toList());
+                .isSortedAccordingTo(Comparator.comparing((ChangeId id) -> !model.isPrioritized(id))
+                        .thenComparing(
+                                id -> queue.findPendingChange(id).getPosition().index()));
         assertThat(queue.listChangesByAuthor("other")).isEmpty();
         for (PendingChange change : queue.getPendingChanges()) {
             checkEdges(change);
+            checkPosition(change, queue);
         }
         checkLedger(queue.getLedger());
         checkRunningBuilds();
         assertThat(model.reports.keySet())
                 .as("builds that should have landed their heads")
-                .noneMatch(model::canLand);
+                .noneMatch(id -> model.canLand(id)
+                        && !queue.findPendingChange(model.builds.get(id).spec().head())
+                                .isAwaitingCheck());
+    }
+
+    /** A change is away from its permanent index, or keeps another from landing, only during a fault of the mainline or a hold. */
+    private void checkPosition(PendingChange change, QueueView queue) {
+        QueuePosition position = change.getPosition();
+        assertThat(model.getPermanentSequences(change.getId())).contains(position.originalIndex());
+        if (position.index() != position.originalIndex()) {
+            assertThat(position.index()).isEqualTo(model.findReleaseSequence(change.getId()));
+        }
+        if (position.index() != position.originalIndex() || change.isAwaitingCheck()) {
+            assertThat(queue.getAttribution().getMainlineFault() != null
+                            || !queue.getMainline().getHeldChanges().isEmpty())
+                    .as("fault or hold that displaces %s", change)
+                    .isTrue();
+        }
     }
 
     private void checkLedger(SlotLedger ledger) {
         assertThat(ledger.getChargedBuilds().stream().map(Build::getId).collect(Collectors.toSet()))
                 .isEqualTo(model.chargedBuilds);
-        assertThat(ledger.countRunningBuilds()).isEqualTo(model.runningBuilds.size());
+        assertThat(ledger.getCluster().countRuns(BuildState.RUNNING)).isEqualTo(model.runningBuilds.size());
         for (BuildKind kind : BuildKind.values()) {
-            assertThat(ledger.countBuilds(kind, BuildState.CANCELLING))
+            assertThat(ledger.getCluster().countRuns(kind, BuildState.CANCELLING))
                     .isEqualTo(model.chargedBuilds.stream()
                             .filter(id ->
                                     model.builds.get(id).spec().kind() == kind && !model.runningBuilds.contains(id))
@@ -68,7 +87,7 @@ final class ModelComparison {
             assertThat(freeCount).isNotNegative();
             if (!session.suspected()
                     && !model.quarantinedWorkers.contains(session.workerName())
-                    && !ledger.getDrainedWorkers().contains(session.workerName())) {
+                    && !ledger.getCluster().getDrainedWorkers().contains(session.workerName())) {
                 workerSlotCount += freeCount;
             }
         }

@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.MoveLimit;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.CancelReason;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.MoveLimit;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.PendingChange;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -143,10 +143,7 @@ class MoveTest {
     @Test
     void changeThatArrivesDuringARoundIsPassedInOnlyTwoRounds() {
         long roundMs = MoveLimit.ROUND_DURATION_MS;
-        MoveLimit limit = MoveLimit.EMPTY
-                .withMove(0, 2, RulesVersion.LATEST)
-                .withMove(1, 4, RulesVersion.LATEST)
-                .withMove(roundMs, 5, RulesVersion.LATEST);
+        MoveLimit limit = MoveLimit.EMPTY.withMove(0, 2).withMove(1, 4).withMove(roundMs, 5);
 
         assertThat(limit.computeBarrier(2 * roundMs)).isEqualTo(4);
     }

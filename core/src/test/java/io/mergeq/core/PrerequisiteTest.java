@@ -6,29 +6,34 @@ import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.mainline.HoldReason;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.BranchSubmission;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.BranchSubmission;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.state.PendingChange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class PrerequisiteTest {
+public class PrerequisiteTest {
     private static final Command HOLD = new Command.HoldSuspect(new ChangeId("prerequisite"));
 
-    private final TestQueue queue = new TestQueue();
+    private final TestQueue queue = createQueue();
 
-    PrerequisiteTest() {
+    /** Returns a queue that weighs the evidence itself. The planner's tests repeat these with a leader that does. */
+    protected TestQueue createQueue() {
+        return TestQueue.createWithRules(RulesVersion.V4);
+    }
+
+    protected PrerequisiteTest() {
         queue.submitChange("slow", "t");
         queue.submitChange("prerequisite", "t", "u");
         queue.advanceTime(1);
@@ -39,7 +44,7 @@ class PrerequisiteTest {
     void deferredFailureWaitsForAHeldPrerequisite() {
         queue.applyCommand(HOLD);
 
-        queue.runFailingBuilds("head", VerdictRules.MAX_MATCHING_FAILURES, "u");
+        queue.runFailingBuilds("head", TestQueue.MAX_MATCHING_FAILURES, "u");
 
         assertThat(queue.findVerdict("head")).isNull();
         assertThat(getHead().getHoldReason()).isEqualTo(HoldReason.PREREQUISITE_HELD);
@@ -67,7 +72,10 @@ class PrerequisiteTest {
 
         failHead("u");
         assertThat(getHead().isUrgent()).isFalse();
-        queue.failChange("head");
+        if (getHead().getHoldReason() == null) {
+            // Rules version 4 does not defer a failure that clears the urgency.
+            queue.failChange("head");
+        }
 
         assertThat(getHead().getHoldReason()).isEqualTo(HoldReason.PREREQUISITE_HELD);
         List.of("slow", "prerequisite", "head").forEach(queue::landChange);
@@ -119,7 +127,13 @@ class PrerequisiteTest {
         assertThat(queue.getView().findUndecidedChange(new ChangeId("fix")).getHoldReason())
                 .isEqualTo(HoldReason.PREREQUISITE_HELD);
 
-        List.of("slow", "prerequisite", "fix").forEach(queue::landChange);
+        queue.landChange("slow");
+        for (String id : List.of("prerequisite", "fix")) {
+            if (queue.getView().getRulesVersion() >= RulesVersion.V5) {
+                queue.applyCommand(new AttributionCommand.DecideOvertaking(new ChangeId(id), true));
+            }
+            queue.landChange(id);
+        }
     }
 
     @Test

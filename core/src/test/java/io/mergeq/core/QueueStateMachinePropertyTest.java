@@ -2,22 +2,25 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.attribution.AttributionCheck.Purpose;
-import io.mergeq.core.attribution.Fault;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.queue.InMemoryChangeHistory;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.AttributionCheck.Purpose;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.Fault;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.Run;
+import io.mergeq.core.state.SlotLedger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +41,9 @@ class QueueStateMachinePropertyTest {
         QueueView queue = machine.getView();
         ReferenceModel model = new ReferenceModel();
         Consumer<Command> applyAndCheck = command -> {
+            if (command instanceof AttributionCommand.DecideOvertaking decision) {
+                model.overtakingChanges.add(decision.change());
+            }
             machine.applyCommand(queue.getTimeMs() + 1_000, command).events().forEach(model::applyEvent);
             new ModelComparison(model).checkInvariants(queue);
         };
@@ -93,7 +99,8 @@ class QueueStateMachinePropertyTest {
             assertThat(restored.createSnapshot()).isEqualTo(original.createSnapshot());
             for (Build build : restored.getView().getLedger().getChargedBuilds()) {
                 if (build.getRecord().state() == BuildState.RUNNING) {
-                    BuildRequest request = restored.createBuildRequest(build);
+                    BuildRequest request =
+                            restored.createBuildRequest(build.getRuns().get(0));
                     assertThat(request).isEqualTo(requestsAtFunding.computeIfAbsent(build.getId(), id -> request));
                 }
             }
@@ -126,11 +133,15 @@ class QueueStateMachinePropertyTest {
                                     .toList())));
             queue.getPendingChanges().stream()
                     .findFirst()
+                    .filter(PendingChange::isAwaitingCheck)
+                    .ifPresent(change ->
+                            applyCommand.accept(new AttributionCommand.DecideOvertaking(change.getId(), true)));
+            queue.getPendingChanges().stream()
+                    .findFirst()
                     .ifPresent(change -> applyCommand.accept(
                             new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of())));
-            for (Build build : ledger.getSessionBuilds(session)) {
-                applyCommand.accept(
-                        new Command.FinishBuild(build.getId(), session, BuildReport.of(BuildResult.PASSED)));
+            for (Run run : ledger.getCluster().getSessionRuns(session)) {
+                applyCommand.accept(new Command.FinishBuild(run.getId(), session, BuildReport.of(BuildResult.PASSED)));
             }
         }
     }

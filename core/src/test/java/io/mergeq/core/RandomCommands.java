@@ -1,22 +1,27 @@
 package io.mergeq.core;
 
-import io.mergeq.core.attribution.AttributionCheck.Purpose;
-import io.mergeq.core.attribution.AttributionView;
-import io.mergeq.core.attribution.Outage;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.AttributionCheck.Purpose;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.Outage;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.AttributionView;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -96,7 +101,11 @@ final class RandomCommands {
             case 20, 21, 22, 23 -> new Command.HoldSuspect(chooseChange());
             case 0, 1, 2, 3, 4 ->
                 new AttributionCommand.FundCheck(
-                        chooseElement(List.of(Purpose.values())), targets, chooseChange(), session.id(), null);
+                        chooseElement(List.copyOf(EnumSet.range(Purpose.BASELINE, Purpose.DIRECT_PUSH))),
+                        targets,
+                        chooseChange(),
+                        session.id(),
+                        null);
             case 5 -> new AttributionCommand.FundConfirmation(chooseChange(), session.id(), null);
             case 6 ->
                 new AttributionCommand.DiscardBuilds(
@@ -119,8 +128,23 @@ final class RandomCommands {
                         attribution.getPassedChecks().isEmpty()
                                 ? build
                                 : chooseElement(attribution.getPassedChecks()).build());
-            default -> new AttributionCommand.ReviewFailure(chooseChange());
+            default -> generateReview(chooseChange());
         };
+    }
+
+    private Command generateReview(ChangeId id) {
+        PendingChange change = queue.findPendingChange(id);
+        if (queue.findLegacyFailureView() != null || change == null) {
+            return new AttributionCommand.ReviewFailure(id);
+        }
+        List<BuildId> checks = queue.getAttribution().listPassedChecks(change).stream()
+                .filter(unused -> random.nextBoolean())
+                .map(AttributionCheck::build)
+                .toList();
+        Command decision = TestLeader.findCommand(queue, change);
+        return decision == null || !change.isFailureDeferred()
+                ? new AttributionCommand.RetainChecks(id, checks)
+                : decision;
     }
 
     private Command generateSubmission() {

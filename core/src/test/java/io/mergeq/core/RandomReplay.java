@@ -3,18 +3,24 @@ package io.mergeq.core;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.MergeFailure;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.InMemoryChangeHistory;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSource;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.MergeFailure;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.TestResults;
+import io.mergeq.core.snapshot.QueueSnapshot;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.VerdictRules;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -103,8 +109,8 @@ final class RandomReplay {
                 restoredMachine = QueueStateMachine.restoreSnapshot(restoredMachine.createSnapshot(), history);
             }
             if (step % 20 == 0) {
-                describeState(machine.createSnapshot());
-                describeState(restoredMachine.createSnapshot());
+                describeState(machine.createSnapshot().queues().get(0));
+                describeState(restoredMachine.createSnapshot().queues().get(0));
             }
         }
     }
@@ -190,14 +196,30 @@ final class RandomReplay {
         String renamed = CONTROL_EVENT
                 .matcher(text)
                 .replaceAll(match -> RELEASED_EVENT_NAMES.get(match.group(1)) + match.group(2));
-        output.accept(renamed.replace(", job=null, parent=null", "")
-                .replaceAll(", (landsWithoutBuild|allowUrgent)=false", "")
-                .replaceAll(
-                        ", (includedDependencies|landedReferrers|conflictCandidates|hintedChanges|addedDependencies|jobs|labels)=\\[]",
-                        "")
-                .replaceAll(", (submitter|jobUrl|claim|moveBarrier|holdHistory)=null", "")
-                .replace(", preferred=false, silentMs=0", "")
-                .replace(", minAnalysisSequences={}", "")
-                .replace(", checkTargets=[]]", "]"));
+        output.accept(
+                renamed.replaceAll(", (reusedPasses=\\[]|reusedTargets=\\[]|quarantinedTests=\\[]|passRecord=null)", "")
+                        .replace(", job=null, members=[]", "")
+                        .replace(", group=null", "")
+                        .replace(", separationReason=null", "")
+                        .replace(", priority=NORMAL", "")
+                        .replace(", admissionDelayMs=0", "")
+                        .replace(", source=" + BuildSource.DEFAULT, "")
+                        .replace(", groupMembers=[]", "")
+                        .replaceAll(", (landsWithoutBuild|allowUrgent|allQueues|hasPassedCheck|unconfirmed)=false", "")
+                        .replaceAll(
+                                ", (includedDependencies|landedReferrers|conflictCandidates|hintedChanges|addedDependencies|jobs|labels)=\\[]",
+                                "")
+                        .replaceAll(", (submitter|jobUrl|claim|moveBarrier|holdHistory|position)=null", "")
+                        .replace(", limits=null", "")
+                        .replace(", preferred=false, silentMs=0", "")
+                        .replaceAll(", queues=\\[[a-z, ]*]", "")
+                        .replace(", testResults=" + TestResults.NONE, "")
+                        .replace(", reportedFailures=[]", "")
+                        .replace(", stopReason=NONE", "")
+                        .replaceAll(", (position|fencePosition)=0", "")
+                        .replace(", branchRef=]", "]")
+                        .replace(", rollback=null, acceptedLosses=[]", "")
+                        .replace(", minAnalysisSequences={}", "")
+                        .replace(", checkTargets=[]]", "]"));
     }
 }

@@ -6,18 +6,20 @@ import io.mergeq.core.command.Control;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,6 +34,14 @@ import java.util.stream.Stream;
 final class ReferenceModel {
     final Map<ChangeId, ChangeSpec> specs = new LinkedHashMap<>();
     final List<ChangeId> order = new ArrayList<>();
+    private final Map<ChangeId, Long> acceptanceSequences = new HashMap<>();
+    private final Map<ChangeId, HoldReason> holdReasons = new HashMap<>();
+
+    /** The sequences at which a change may stay: that of its acceptance, or of a release after a hold that a suspect caused. */
+    private final Map<ChangeId, Set<Long>> permanentSequences = new HashMap<>();
+
+    private final Map<ChangeId, Long> releaseSequences = new HashMap<>();
+    private final Set<ChangeId> changesBehindSuspects = new HashSet<>();
     private final Set<ChangeId> urgentChanges = new HashSet<>();
     private final Map<Long, ChangeId> idsBySequence = new HashMap<>();
     final Map<ChangeId, FinalState> finalStates = new HashMap<>();
@@ -42,6 +52,7 @@ final class ReferenceModel {
     private final List<ChangeId> mainline = new ArrayList<>();
     private final Map<ChangeId, Integer> requiredPassCounts = new HashMap<>();
     private final Set<BuildId> invalidatedBuilds = new HashSet<>();
+    final Set<ChangeId> overtakingChanges = new HashSet<>();
     final Set<String> quarantinedWorkers = new HashSet<>();
     int budget;
 
@@ -55,14 +66,16 @@ final class ReferenceModel {
         if (event instanceof QueueEvent.ChangeAccepted accepted) {
             ChangeSpec spec = accepted.spec();
             order.add(spec.id());
+            acceptanceSequences.put(spec.id(), accepted.sequence());
             idsBySequence.put(accepted.sequence(), spec.id());
             assertThat(specs.put(spec.id(), spec)).as("earlier acceptance").isNull();
         } else if (event instanceof MainlineEvent.ChangeHeld held) {
             applyHold(held.change());
+            holdReasons.put(held.change(), held.reason());
         } else if (event instanceof MainlineEvent.ChangeReleased released) {
             order.add(released.change());
             idsBySequence.put(released.sequence(), released.change());
-            specs.put(released.change(), specs.remove(released.change()));
+            applyRelease(released.change(), released.sequence());
         } else if (event instanceof AttributionEvent.FailuresDiscarded discarded) {
             invalidatedBuilds.addAll(discarded.builds());
         } else if (event instanceof AttributionEvent.PassesRequired requirement) {
@@ -120,6 +133,42 @@ final class ReferenceModel {
                 build.dependencies().remove(held);
             }
         }
+    }
+
+    private void applyRelease(ChangeId id, long sequence) {
+        HoldReason reason = holdReasons.remove(id);
+        Set<Long> sequences = getPermanentSequences(id);
+        if (reason == HoldReason.SUSPECTED) {
+            sequences.clear();
+        }
+        if (reason.isCausedBySuspect()
+                || changesBehindSuspects.contains(specs.get(id).parent())) {
+            changesBehindSuspects.add(id);
+        }
+        if (changesBehindSuspects.contains(id)) {
+            sequences.add(sequence);
+        }
+        releaseSequences.put(id, sequence);
+    }
+
+    Set<Long> getPermanentSequences(ChangeId id) {
+        return permanentSequences.computeIfAbsent(id, unused -> new HashSet<>(Set.of(acceptanceSequences.get(id))));
+    }
+
+    /** Returns null if the change has never been released. */
+    Long findReleaseSequence(ChangeId id) {
+        return releaseSequences.get(id);
+    }
+
+    /** Returns whether a change that conflicts with {@code id} and must precede it is held for the mainline. */
+    private boolean followsHeldChange(ChangeId id) {
+        return !overtakingChanges.contains(id)
+                && holdReasons.entrySet().stream()
+                        .filter(entry -> entry.getValue() == HoldReason.MAINLINE_BROKEN)
+                        .map(Map.Entry::getKey)
+                        .anyMatch(held -> hasConflict(id, held)
+                                && Collections.max(getPermanentSequences(held))
+                                        < Collections.min(getPermanentSequences(id)));
     }
 
     private void applyMove(QueueEvent.ChangeMoved move) {
@@ -243,6 +292,8 @@ final class ReferenceModel {
         return !finalStates.containsKey(build.spec().head())
                 && build.spec().kind() != BuildKind.MAINLINE_CHECK
                 && !invalidatedBuilds.contains(id)
+                && (isPrioritized(build.spec().head())
+                        || !followsHeldChange(build.spec().head()))
                 && (!paused || (pauseAllowsUrgent && isPrioritized(build.spec().head())))
                 && build.spec().kind() != BuildKind.PROBE
                 && reports.get(id).result() == BuildResult.PASSED

@@ -1,50 +1,57 @@
 package io.mergeq.core;
 
-import static io.mergeq.core.ledger.BuildResult.CANCELLED;
-import static io.mergeq.core.ledger.BuildResult.FAILED;
-import static io.mergeq.core.ledger.BuildResult.LOST;
-import static io.mergeq.core.ledger.BuildResult.PASSED;
+import static io.mergeq.core.model.BuildResult.CANCELLED;
+import static io.mergeq.core.model.BuildResult.FAILED;
+import static io.mergeq.core.model.BuildResult.LOST;
+import static io.mergeq.core.model.BuildResult.PASSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Verdict;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.CancelReason;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.RunSpec;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.Run;
+import io.mergeq.core.state.VerdictRules;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-class RequiredJobsTest {
+public class RequiredJobsTest {
     private static final RequiredJob LINUX =
             new RequiredJob("linux", "make", List.of("linux"), List.of("server", "app/*"));
     private static final RequiredJob MACOS = new RequiredJob("macos", "make", List.of("macos"), List.of("app/*"));
     private static final ChangeId APP = new ChangeId("app");
 
-    private final TestQueue queue = new TestQueue(8);
+    private final TestQueue queue = createQueue(8);
     private final SessionId macosSession;
 
-    RequiredJobsTest() {
+    /** See {@link FailureTest#createQueue}. */
+    protected TestQueue createQueue(int budget) {
+        return new TestQueue(budget, RulesVersion.V4, TestLeader::createDefault);
+    }
+
+    protected RequiredJobsTest() {
         queue.applyCommand(new MainlineCommand.UpdateMainline(
                 new MainlineUpdate(null, "tip", false, List.of(), false, List.of(), List.of()), 0));
         requireJobs(LINUX, MACOS);
@@ -92,7 +99,7 @@ class RequiredJobsTest {
         queue.applyCommand(new Control.SetBudget(1, "admin"));
         BuildSpec build = queue.fundPath("app");
         for (String job : List.of("linux", "macos")) {
-            assertThat(queue.getLedger().getJobRuns()).hasSize(1);
+            assertThat(queue.getLedger().getRuns()).hasSize(1);
             queue.finishBuild(getRun(build, job), PASSED);
         }
         assertThat(listLandableChanges()).containsExactly("app");
@@ -137,7 +144,7 @@ class RequiredJobsTest {
         queue.submitChange("docs", "docs");
         queue.fundPath("docs");
 
-        assertThat(queue.getLedger().getJobRuns()).hasSize(2);
+        assertThat(queue.getLedger().getRuns()).hasSize(2);
     }
 
     @Test
@@ -205,7 +212,7 @@ class RequiredJobsTest {
                     checkedJob));
             queue.finishBuild(getRun(check, checkedJob), PASSED);
             BuildSpec confirmation = fundBuild(new AttributionCommand.FundConfirmation(APP, macosSession, "macos"));
-            assertThat(queue.getLedger().getJobRuns()).hasSize(1);
+            assertThat(queue.getLedger().getRuns()).hasSize(1);
             failMacosJob(confirmation);
         }
 
@@ -215,7 +222,7 @@ class RequiredJobsTest {
     @Test
     void lossesOnEveryWorkerOfASmallPlatformReachTheLimit() {
         openSession("macos-2", 1, "macos");
-        for (int index = 0; index < VerdictRules.MAX_LOST_BUILDS; index++) {
+        for (int index = 0; index < TestQueue.MAX_LOST_BUILDS; index++) {
             assertThat(queue.getView().findPendingChange(APP).isFailureDeferred())
                     .isFalse();
             BuildSpec build = queue.fundPath("app");
@@ -310,12 +317,12 @@ class RequiredJobsTest {
     }
 
     private void passAllRuns() {
-        List.copyOf(queue.getLedger().getJobRuns()).forEach(run -> queue.finishBuild(run.getSpec(), PASSED));
+        List.copyOf(queue.getLedger().getRuns()).forEach(run -> queue.finishBuild(run.getSpec(), PASSED));
     }
 
     private void failMacosJob(BuildSpec build) {
         queue.finishBuild(getRun(build, "macos"), FAILED);
-        List.copyOf(queue.getLedger().getJobRuns()).forEach(run -> queue.finishBuild(run.getSpec(), CANCELLED));
+        List.copyOf(queue.getLedger().getRuns()).forEach(run -> queue.finishBuild(run.getSpec(), CANCELLED));
     }
 
     private BuildSpec fundBuild(Command command) {
@@ -331,10 +338,10 @@ class RequiredJobsTest {
         return new SessionId(name);
     }
 
-    private BuildSpec getRun(BuildSpec build, String job) {
-        return queue.getLedger().getJobRuns().stream()
-                .map(Build::getSpec)
-                .filter(run -> build.id().equals(run.parent()) && job.equals(run.job()))
+    private RunSpec getRun(BuildSpec build, String job) {
+        return queue.getLedger().getRuns().stream()
+                .map(Run::getSpec)
+                .filter(run -> build.id().equals(run.build()) && job.equals(run.job()))
                 .findFirst()
                 .orElseThrow();
     }

@@ -1,10 +1,11 @@
 package io.mergeq.core;
 
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.state.VerdictRules;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -28,7 +29,7 @@ class RestoredReplicaTest {
         queue.finishBuild(queue.fundPath("dependent"), BuildResult.FAILED, "a");
         // A change with dependencies is evaluated only once it has this many conclusive builds.
         queue.applyCommand(new Command.RequirePasses(new ChangeId("head"), VerdictRules.MAX_REQUIRED_PASSES));
-        for (int count = 1; count < VerdictRules.MAX_MATCHING_FAILURES; count++) {
+        for (int count = 1; count < TestQueue.MAX_MATCHING_FAILURES; count++) {
             queue.finishBuild(queue.fundPath("head"), BuildResult.PASSED);
         }
         queue.failChange("head");

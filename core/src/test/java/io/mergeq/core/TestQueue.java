@@ -2,33 +2,44 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.attribution.AttributionCheck.Purpose;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.ledger.MergeFailure;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.AttributionCheck.Purpose;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.CancelReason;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.MergeFailure;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.RunSpec;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.SlotLedger;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /** Drives a state machine with string ids. Each command takes one second, and must succeed unless stated otherwise. */
-final class TestQueue {
+public final class TestQueue {
+    // The limits of rules version 4, and of the leader.
+    static final int MAX_MATCHING_FAILURES = 8;
+    static final int MAX_LOST_BUILDS = 8;
+
+    private static final int MAX_REVIEW_ROUNDS = 20;
+
     final ReplicaPair replicas;
 
     /** Creates a queue with a budget of 1,000 and one worker that has as many slots. */
@@ -39,17 +50,22 @@ final class TestQueue {
 
     /** Creates a queue without workers. */
     TestQueue(int budget) {
-        this(budget, RulesVersion.LATEST);
+        this(budget, RulesVersion.LATEST, TestLeader::createDefault);
     }
 
-    private TestQueue(int budget, int rulesVersion) {
-        replicas = new ReplicaPair(rulesVersion);
+    public TestQueue(int budget, int rulesVersion, Function<QueueView, TestLeader> leaderFactory) {
+        replicas = new ReplicaPair(rulesVersion, leaderFactory);
         applyCommand(new Command.InitializeQueue(budget));
     }
 
     /** Like {@link #TestQueue()}, under {@code rulesVersion}. */
     static TestQueue createWithRules(int rulesVersion) {
-        TestQueue queue = new TestQueue(1_000, rulesVersion);
+        return createWithLeader(rulesVersion, TestLeader::createDefault);
+    }
+
+    /** Like {@link #createWithRules}, with the leader that {@code leaderFactory} creates. */
+    public static TestQueue createWithLeader(int rulesVersion, Function<QueueView, TestLeader> leaderFactory) {
+        TestQueue queue = new TestQueue(1_000, rulesVersion, leaderFactory);
         queue.openSession("worker", 1_000);
         return queue;
     }
@@ -84,7 +100,17 @@ final class TestQueue {
     }
 
     void assertCannotFail(String id) {
-        assertRejected(new Command.FailChange(new ChangeId(id), null), Rejection.Reason.INSUFFICIENT_EVIDENCE);
+        Rejection rejection = replicas.applyCommand(0, new Command.FailChange(new ChangeId(id), null))
+                .rejection();
+        // From rules version 5 on, the proposal may be accepted, and the leader weighs the evidence.
+        if (rejection != null || getView().getRulesVersion() < RulesVersion.V5) {
+            assertThat(rejection)
+                    .isNotNull()
+                    .extracting(Rejection::reason)
+                    .isEqualTo(Rejection.Reason.INSUFFICIENT_EVIDENCE);
+        }
+        reviewFailures();
+        assertThat(getView().findPendingChange(new ChangeId(id))).isNotNull();
     }
 
     SessionId openSession(String workerName, int slotCount) {
@@ -105,8 +131,10 @@ final class TestQueue {
         return applyCommand(new Command.CancelChange(new ChangeId(id), "submitter", false));
     }
 
+    /** Returns the events of the last transition that follows from the proposal. */
     List<QueueEvent> failChange(String id) {
-        return applyCommand(new Command.FailChange(new ChangeId(id), null));
+        applyCommand(new Command.FailChange(new ChangeId(id), null));
+        return replicas.lastTransition.events();
     }
 
     void landChange(String id) {
@@ -129,6 +157,10 @@ final class TestQueue {
                 build.id(), build.session(), new BuildReport(result, List.of(failedTargets), "")));
     }
 
+    List<QueueEvent> finishBuild(RunSpec run, BuildResult result) {
+        return applyCommand(new Command.FinishBuild(run.id(), run.session(), BuildReport.of(result)));
+    }
+
     void failMerge(BuildSpec build, String conflictingId) {
         MergeFailure failure = new MergeFailure(new ChangeId(conflictingId), FailureReason.MERGE_CONFLICT);
         applyCommand(new Command.FinishBuild(
@@ -143,15 +175,15 @@ final class TestQueue {
         }
     }
 
-    /** Proposes the verdict of each change whose deferred failure is confirmed, as the leader does. */
     private void reviewFailures() {
-        for (PendingChange change : List.copyOf(getView().getPendingChanges())) {
-            if (getView().getRulesVersion() >= RulesVersion.V3
-                    && change.isFailureDeferred()
-                    && getView().getFailureConfirmation(change).isReviewDue()) {
-                replicas.applyCommand(new AttributionCommand.ReviewFailure(change.getId()));
+        for (int round = 0; round < MAX_REVIEW_ROUNDS; round++) {
+            List<Command> commands = replicas.leader.planRound();
+            if (commands.isEmpty()) {
+                return;
             }
+            commands.forEach(replicas::applyCommand);
         }
+        throw new AssertionError("the leader still proposes " + replicas.leader.planRound());
     }
 
     /** Funds a check of {@code targets} on the worker with the most free slots. */
@@ -199,8 +231,16 @@ final class TestQueue {
         return getLedger().findChargedBuild(build.id()).getRecord().cancelReason();
     }
 
+    CancelReason findCancelReason(RunSpec run) {
+        return getLedger().getCluster().findRun(run.id()).getRecord().cancelReason();
+    }
+
     BuildRequest createBuildRequest(BuildSpec build) {
-        return replicas.machine.createBuildRequest(getLedger().findChargedBuild(build.id()));
+        return createBuildRequest(build.findCommandRun());
+    }
+
+    BuildRequest createBuildRequest(RunSpec run) {
+        return replicas.machine.createBuildRequest(getLedger().getCluster().findRun(run.id()));
     }
 
     Verdict findVerdict(String id) {

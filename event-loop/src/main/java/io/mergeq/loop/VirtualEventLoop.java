@@ -41,7 +41,8 @@ public final class VirtualEventLoop implements EventLoop {
             nowMs = Math.max(nowMs, next.dueAtMs());
             tasks.remove().task().run();
         }
-        nowMs = endMs;
+        // A task may have advanced the clock further.
+        nowMs = Math.max(nowMs, endMs);
     }
 
     /** Advances the clock by {@code durationMs} without running tasks, as in a paused process. */

@@ -1,6 +1,8 @@
 package io.mergeq.faults;
 
 import io.mergeq.cli.Main;
+import io.mergeq.faults.pulls.GroupsCommand;
+import io.mergeq.faults.pulls.TeamCiCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,6 +19,8 @@ import picocli.CommandLine.Option;
             LinkFaultsCommand.class,
             DeadWorkerCommand.class,
             GitFaultsCommand.class,
+            TeamCiCommand.class,
+            GroupsCommand.class,
             LoadCommand.class
         })
 public final class FaultTestCommand {

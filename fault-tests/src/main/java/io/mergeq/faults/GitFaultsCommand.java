@@ -84,7 +84,11 @@ final class GitFaultsCommand implements Callable<Integer> {
                         root,
                         BUDGET,
                         RandomFaultsCommand.createTimings(RandomFaultsCommand.MAX_TIMING_DIVISOR),
-                        definition -> definition.withRepository(RepositoryConfig.of(build.repositoryUrl()), build));
+                        // The checks expect that the earlier change wins a conflict. The submissions overload the
+                        // queue, so with groups a later change could overtake it. BacklogConflictTest has groups.
+                        definition -> definition
+                                .withMaxGroupSize(1)
+                                .withRepository(RepositoryConfig.of(build.repositoryUrl()), build));
                 TaskGroup tasks = new TaskGroup()) {
             QueueClient client = new QueueClient(cluster.getClientConfig(), Replay.RETRY_TIMEOUT);
             BranchLoad load = new BranchLoad(client, repository.branches());

@@ -16,6 +16,7 @@ final class FaultTestProcess {
                 "-XX:MaxGCPauseMillis=20",
                 "-XX:-UsePerfData",
                 "-Dmergeq.launcher=" + System.getProperty("mergeq.launcher"),
+                "-Dmergeq.checkout=" + System.getProperty("mergeq.checkout"),
                 "-cp",
                 System.getProperty("java.class.path"),
                 FaultTestCommand.class.getName());

@@ -1,10 +1,10 @@
 package io.mergeq.git;
 
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.MergeFailure;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.MergeFailure;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tip the last of {@code commits}, or the mainline commit if there is none
  * @param commits one squashed commit for each change before {@code failure}, each the parent of the next
- * @param emptyChanges the changes whose commits modify no file
+ * @param emptyChanges the changes whose commits modify no file, and merge no commit
  * @param failure the first change that did not apply
  */
 public record ApplyResult(

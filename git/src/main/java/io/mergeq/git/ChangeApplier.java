@@ -1,14 +1,14 @@
 package io.mergeq.git;
 
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.ChangeId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Applies changes to a mainline commit without a working tree. Builds and landings both get their commits here. */
 public final class ChangeApplier {
@@ -61,18 +61,9 @@ public final class ChangeApplier {
     /** Like {@link #applyChanges}, for commits that are in the mirror. Checking that would walk a whole tree. */
     public ApplyResult applyFetchedChanges(
             String mainlineCommit, List<BuildRequest.TreeChange> changes, long commitTimeS) throws GitException {
-        return applyFetchedChanges(mainlineCommit, changes, commitTimeS, null);
-    }
 
-    /** Like {@link #applyFetchedChanges(String, List, long)}. A build passes a {@code restorer}, because its leader may be older. */
-    public ApplyResult applyFetchedChanges(
-            String mainlineCommit,
-            List<BuildRequest.TreeChange> changes,
-            long commitTimeS,
-            @Nullable LegacyRestorer restorer)
-            throws GitException {
         try (DisjointMerger disjointMerger = new DisjointMerger(mirror)) {
-            ApplyResult result = mergeChanges(mainlineCommit, changes, commitTimeS, disjointMerger, restorer);
+            ApplyResult result = mergeChanges(mainlineCommit, changes, commitTimeS, disjointMerger);
             disjointMerger.awaitWrites();
             return result;
         }
@@ -82,8 +73,7 @@ public final class ChangeApplier {
             String mainlineCommit,
             List<BuildRequest.TreeChange> changes,
             long commitTimeS,
-            DisjointMerger disjointMerger,
-            @Nullable LegacyRestorer restorer)
+            DisjointMerger disjointMerger)
             throws GitException {
         String tip = mainlineCommit;
         String tree = mirror.readTreeId(tip);
@@ -94,22 +84,19 @@ public final class ChangeApplier {
             ChangeSources.Source source = sources.takeSource();
             ChangeId id = source.id();
             GitChange change = source.change();
-            GitChangeProto.GitChange payload =
-                    GitChange.parsePayload(changes.get(index).payload());
-            if (restorer != null && LegacyRestorer.namesLandedCommits(payload)) {
-                disjointMerger.awaitWrites();
-                tree = restorer.restoreBases(payload, index == changes.size() - 1, mainlineCommit, tip);
-            }
+
             TreeMerger.Merge merge = mergeSource(tree, mainlineCommit, source, disjointMerger);
             if (!merge.clean()) {
                 String conflict =
                         new ConflictDescriber(mirror, merger).describeConflict(tip, mainlineCommit, change, merge);
                 return new ApplyResult(tip, commits, emptyChanges, new ApplyResult.Failure(id, conflict));
             }
+            List<SquashedMessage.SourceCommit> ownCommits;
             SquashedMessage message;
             try {
+                ownCommits = source.commits().run();
                 message = SquashedMessage.composeMessage(
-                        mirror.getGit(), id, change, source.commits().run());
+                        mirror.getGit(), id, change, ownCommits, listGroupTrailers(changes, index));
             } catch (OutputLimitException e) {
                 return new ApplyResult(
                         tip,
@@ -117,7 +104,8 @@ public final class ChangeApplier {
                         emptyChanges,
                         new ApplyResult.Failure(id, "the branch " + SquashedMessage.SIZE_ERROR));
             }
-            if (merge.tree().equals(tree)) {
+            // A merge commit adds the branch's commits, even if it modifies no file.
+            if (merge.tree().equals(tree) && (!options.mergesCommits() || ownCommits.isEmpty())) {
                 emptyChanges.add(id);
             }
             tree = merge.tree();
@@ -126,6 +114,17 @@ public final class ChangeApplier {
             commits.add(tip);
         }
         return new ApplyResult(tip, commits, emptyChanges, null);
+    }
+
+    private List<String> listGroupTrailers(List<BuildRequest.TreeChange> changes, int index) {
+        BuildId group = options.groups().get(changes.get(index).id());
+        if (group == null) {
+            return List.of();
+        }
+        boolean isLast = index == changes.size() - 1
+                || !group.equals(options.groups().get(changes.get(index + 1).id()));
+        String trailer = SquashedMessage.BUILD_PREFIX + group;
+        return isLast ? List.of(trailer) : List.of(trailer, SquashedMessage.UNTESTED_TRAILER);
     }
 
     private TreeMerger.Merge mergeSource(

@@ -1,8 +1,8 @@
 package io.mergeq.git;
 
 import com.google.common.collect.Lists;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.ChangeId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

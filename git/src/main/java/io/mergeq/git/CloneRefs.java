@@ -3,11 +3,13 @@ package io.mergeq.git;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.model.BuildRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,6 +27,7 @@ public final class CloneRefs {
 
     private final Mirror mirror;
     private final ReentrantLock lock = new ReentrantLock();
+    private final ReentrantLock branchLock = new ReentrantLock();
     private long listingStartNs = System.nanoTime();
     private long branchListingStartNs = System.nanoTime();
     private String remoteTags = "";
@@ -62,28 +65,49 @@ public final class CloneRefs {
         return Optional.of(new TagVersion(computeDigest(lines), System.currentTimeMillis()));
     }
 
-    /** Reads the remote's tags and default branch, unless they are recent enough for {@code request}, whose commits it must have. */
-    public void fetchRefs(BuildRequest request) throws GitException {
+    /** Fetches {@code commits}, and the remote's tags and default branch unless they are recent enough for {@code request}. */
+    public void fetchCommitsAndRefs(BuildRequest request, List<String> commits) throws GitException {
         String mainlineCommit = Objects.requireNonNull(request.mainlineCommit());
-        FetchedTags known = fetchedTags;
-        if (known != null
-                && known.generation() == mirror.getGeneration()
-                && coversHead(known, request)
-                && !hasDirectPush(known.mainlineCommit(), mainlineCommit)) {
-            return;
-        }
         long requestNs = System.nanoTime();
+        List<Future<?>> listings = new ArrayList<>();
+        try {
+            if (findCoveringTags(request).isEmpty()) {
+                // Only the listings overlap the fetch: a concurrent fetch of tags could download the history twice.
+                // updateRefs uses their results, and repeats one that has failed.
+                listings.add(
+                        GitProcess.THREADS.submit(() -> GitTask.runWithLock(lock, () -> listRemoteTags(requestNs))));
+                listings.add(GitProcess.THREADS.submit(() -> listDefaultBranch(requestNs)));
+            }
+            mirror.fetchCommits(commits);
+            Optional<FetchedTags> known = findCoveringTags(request);
+            if (known.isEmpty() || hasDirectPush(known.get().mainlineCommit(), mainlineCommit)) {
+                updateRefs(requestNs, request.fundedAtMs(), mainlineCommit);
+            }
+        } finally {
+            listings.forEach(listing -> listing.cancel(true));
+        }
+    }
+
+    private void updateRefs(long requestNs, long fundedAtMs, String mainlineCommit) throws GitException {
+        listDefaultBranch(requestNs);
         GitTask.runWithLock(lock, () -> {
             int generation = mirror.getGeneration();
             updateTags(listRemoteTags(requestNs));
+            fetchedTags =
+                    new FetchedTags(generation, computeDigest(getLocalTags().lines()), fundedAtMs, mainlineCommit);
+            return true;
+        });
+    }
+
+    /** Updates {@code defaultBranch}. Concurrent callers share a listing that starts after their {@code requestNs}. */
+    private boolean listDefaultBranch(long requestNs) throws GitException {
+        return GitTask.runWithLock(branchLock, () -> {
             if (branchListingStartNs - requestNs <= 0) {
                 long startNs = System.nanoTime();
                 Matcher line = DEFAULT_BRANCH.matcher(mirror.listRemoteRefs("HEAD"));
                 defaultBranch = line.find() ? line.group(1) : null;
                 branchListingStartNs = startNs;
             }
-            fetchedTags = new FetchedTags(
-                    generation, computeDigest(getLocalTags().lines()), request.fundedAtMs(), mainlineCommit);
             return true;
         });
     }
@@ -97,11 +121,15 @@ public final class CloneRefs {
         });
     }
 
-    private static boolean coversHead(FetchedTags known, BuildRequest request) {
+    /** Returns the latest update, if it has the tags that existed at the submission of the head of {@code request}. */
+    private Optional<FetchedTags> findCoveringTags(BuildRequest request) {
         TagVersion version = request.changes().isEmpty()
                 ? null
                 : GitChange.fromPayload(request.head().payload()).tagVersion();
-        return version != null && known.coversVersion(version);
+        return Optional.ofNullable(fetchedTags)
+                .filter(known -> version != null
+                        && known.generation() == mirror.getGeneration()
+                        && known.coversVersion(version));
     }
 
     /** A commit that bypassed the queue may need tags that are newer than every submission. */
@@ -137,10 +165,10 @@ public final class CloneRefs {
         return Hashing.sha256().hashString(lines, UTF_8).toString();
     }
 
-    /** Returns the content of a {@code packed-refs} file in which the default branch is at {@code mainlineCommit}. */
-    public String formatPackedRefs(String mainlineCommit) throws GitException {
+    /** Returns the content of a {@code packed-refs} file in which {@code mainlineBranch}, or if that is empty the default branch, is at {@code mainlineCommit}. */
+    public String formatPackedRefs(String mainlineBranch, String mainlineCommit) throws GitException {
         StringBuilder refs = new StringBuilder(getLocalTags().lines());
-        String branch = defaultBranch;
+        String branch = mainlineBranch.isEmpty() ? defaultBranch : mainlineBranch;
         if (branch != null) {
             for (String name : List.of("heads/" + branch, "remotes/origin/" + branch, "remotes/origin/HEAD")) {
                 refs.append(mainlineCommit + " refs/" + name + "\n");

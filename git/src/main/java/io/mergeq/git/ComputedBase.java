@@ -7,7 +7,7 @@ import java.util.List;
  * The base of a change's diff, where that is not simply a commit. Every operand is an ancestor of the change's commit or an
  * earlier result, so each mirror can repeat the merges, and the remote stores nothing for them.
  *
- * @param merges the clean merges whose last result is the base; empty if the base is the only base commit
+ * @param merges the merges whose last result is the base; empty if the base is the only base commit, or git's merge of them
  * @param revertedCommits the change's own commits that a base commit reaches, parents first. They had landed and were reverted
  * @param differsFromGit whether git's merge of the base commits gives another tree. Release 0.4 and earlier use that merge
  */

@@ -1,7 +1,7 @@
 package io.mergeq.git;
 
 import com.google.common.collect.Lists;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;

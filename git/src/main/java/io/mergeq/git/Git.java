@@ -44,7 +44,7 @@ public final class Git {
     private final Map<String, String> environment;
     private final boolean readsUserConfig;
     private final ResultCheck resultCheck;
-    private final @Nullable StallDetector stallDetector;
+    private final StallDetector.@Nullable MonitorFactory stallDetector;
     private final List<String> commandPrefix;
     private final int maxOutputBytes;
 
@@ -64,7 +64,7 @@ public final class Git {
             Map<String, String> environment,
             boolean readsUserConfig,
             ResultCheck resultCheck,
-            @Nullable StallDetector stallDetector,
+            StallDetector.@Nullable MonitorFactory stallDetector,
             List<String> commandPrefix,
             int maxOutputBytes) {
         this.directory = directory;
@@ -138,7 +138,7 @@ public final class Git {
                 maxOutputBytes);
     }
 
-    Git withStallDetector(StallDetector newDetector) {
+    Git withStallDetector(StallDetector.MonitorFactory newDetector) {
         return new Git(
                 directory,
                 timeout,

@@ -1,6 +1,6 @@
 package io.mergeq.git;
 
-import io.mergeq.core.queue.Payload;
+import io.mergeq.core.model.Payload;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -82,6 +82,22 @@ public record GitChange(
                 isRemoved);
     }
 
+    /** Returns this change with the base of {@code other}, which has the same commit. The paths of its diff are then unknown. */
+    public GitChange withBaseOf(GitChange other) {
+        return new GitChange(
+                branch,
+                commit,
+                other.baseCommits,
+                other.landedCommits,
+                mergeBases,
+                other.computedBase,
+                "",
+                submitter,
+                subject,
+                tagVersion,
+                repeatsRemovedCommit);
+    }
+
     private GitChange copyBranch(String digest, String user, String text, @Nullable TagVersion tags) {
         return new GitChange(
                 branch,
@@ -114,7 +130,7 @@ public record GitChange(
         return fromProto(parsePayload(payload));
     }
 
-    /** Reads either version of the payload. */
+    /** Reads every version of the payload. A leader of release 0.5 sends the text version with the message in its binary data. */
     public static GitChangeProto.GitChange parsePayload(Payload payload) {
         try {
             return switch (payload.type()) {
@@ -133,6 +149,12 @@ public record GitChange(
         }
     }
 
+    /** Returns whether {@code payload} of a build request is from a leader of release 0.3 or 0.4, which may land another tree. */
+    public static boolean isFromUnsupportedLeader(Payload payload) {
+        GitChangeProto.GitChange change = parsePayload(payload);
+        return change.hasStackParent() || change.getSquashedBasesCount() > 0;
+    }
+
     public static Payload createPayload(GitChangeProto.GitChange change) {
         return new Payload(PAYLOAD_TYPE, "", change.toByteArray(), List.of());
     }
@@ -140,13 +162,11 @@ public record GitChange(
     /** Returns the part of {@code payload} that {@link #fromPayload} reads, or all of it if it has another type. */
     public static Payload removeAnalysis(Payload payload) {
         return switch (payload.type()) {
-            case PAYLOAD_TYPE -> {
+            case PAYLOAD_TYPE, TextPayloadCodec.PAYLOAD_TYPE -> {
                 GitChangeProto.GitChange change = fromPayload(payload).toProto().build();
-                yield change.getComputedBase().getDiffersFromGit()
-                        ? new Payload(COMPUTED_BASE_PAYLOAD_TYPE, "", change.toByteArray(), List.of())
-                        : TextPayloadCodec.encodeForWorker(change);
+                String type = change.getComputedBase().getDiffersFromGit() ? COMPUTED_BASE_PAYLOAD_TYPE : PAYLOAD_TYPE;
+                yield new Payload(type, "", change.toByteArray(), List.of());
             }
-            case TextPayloadCodec.PAYLOAD_TYPE -> TextPayloadCodec.removeAnalysis(payload);
             default -> payload;
         };
     }

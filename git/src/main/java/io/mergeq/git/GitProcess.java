@@ -72,7 +72,8 @@ final class GitProcess {
                     awaitText(output, deadlineNs),
                     Git.redactCredentials(awaitText(errorOutput, deadlineNs)));
         } catch (TimeoutException e) {
-            throw new GitException("git " + subcommand + " exceeded its timeout of " + timeout.toMillis() + " ms");
+            throw new GitTimeoutException(
+                    "git " + subcommand + " exceeded its timeout of " + timeout.toMillis() + " ms");
         } catch (ExecutionException e) {
             if (e.getCause() instanceof OutputLimitException cause) {
                 throw cause;
@@ -92,24 +93,24 @@ final class GitProcess {
 
     private static void awaitExit(Process process, long deadlineNs, @Nullable Monitor monitor)
             throws InterruptedException, TimeoutException, GitException {
-        while (!process.waitFor(
-                Math.min(MONITOR_INTERVAL.toNanos(), deadlineNs - System.nanoTime()), TimeUnit.NANOSECONDS)) {
-            if (System.nanoTime() - deadlineNs >= 0) {
+        long waitNs = MONITOR_INTERVAL.toNanos();
+        while (!process.waitFor(Math.min(waitNs, deadlineNs - System.nanoTime()), TimeUnit.NANOSECONDS)) {
+            long sampleStartNs = System.nanoTime();
+            if (sampleStartNs - deadlineNs >= 0) {
                 throw new TimeoutException();
             }
             if (monitor != null) {
-                monitor.checkProcesses(listProcessTree(process));
+                monitor.checkProcesses(ProcessTables.listProcessTree(process.toHandle()));
             }
+            // A sample is slow on a machine with many processes and sockets, and the monitor counts intervals.
+            waitNs = Math.max(
+                    MONITOR_INTERVAL.toNanos() - (System.nanoTime() - sampleStartNs), MONITOR_INTERVAL.toNanos() / 2);
         }
     }
 
-    private static List<ProcessHandle> listProcessTree(Process process) {
-        return Stream.concat(Stream.of(process.toHandle()), process.descendants())
-                .toList();
-    }
-
     private static void terminateProcessTree(Process process) {
-        List<ProcessHandle> tree = listProcessTree(process);
+        List<ProcessHandle> tree = Stream.concat(Stream.of(process.toHandle()), process.descendants())
+                .toList();
         tree.forEach(ProcessHandle::destroy);
         CompletableFuture.delayedExecutor(TERMINATION_TIMEOUT_MS, TimeUnit.MILLISECONDS, THREADS)
                 .execute(() -> tree.forEach(ProcessHandle::destroyForcibly));

@@ -1,7 +1,6 @@
 package io.mergeq.git;
 
-import static io.mergeq.git.MirrorFiles.MAINLINE_REF;
-
+import com.google.common.annotations.VisibleForTesting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 
 /**
@@ -35,6 +35,7 @@ public final class Mirror {
     private final SubmoduleMirrors submodules;
     private final MirrorFetcher fetcher;
     private final boolean allowsPushes;
+    private final QueueRefs refs;
 
     private Mirror(Path directory, String remoteUrl, Duration minIdleTimeout, Optional<Integer> maxReadsPerSecond) {
         this.directory = directory;
@@ -44,6 +45,7 @@ public final class Mirror {
         this.scheduler = new RepairScheduler(repair);
         this.stallDetector = new StallDetector(minIdleTimeout);
         this.submodules = new SubmoduleMirrors(directory, remoteUrl);
+        this.refs = QueueRefs.DEFAULT;
         this.fetcher = new MirrorFetcher(
                 this,
                 uncheckedGit,
@@ -54,11 +56,12 @@ public final class Mirror {
                         new CompleteCommits(() -> scheduler.getReportCount() + repair.getGeneration()),
                         new RemoteReadLimiter(maxReadsPerSecond.orElse(Integer.MAX_VALUE)),
                         new ReentrantLock(true),
-                        ConcurrentHashMap.newKeySet()));
+                        new ConcurrentHashMap<>()));
         this.allowsPushes = true;
     }
 
-    private Mirror(Mirror other, Git uncheckedGit, boolean allowsPushes) {
+    private Mirror(Mirror other, Git uncheckedGit, boolean allowsPushes, QueueRefs refs) {
+        this.refs = refs;
         this.directory = other.directory;
         this.files = other.files;
         this.uncheckedGit = uncheckedGit;
@@ -84,7 +87,9 @@ public final class Mirror {
         return open(directory, remoteUrl, StallDetector.DEFAULT_MIN_IDLE_TIMEOUT, maxReadsPerSecond);
     }
 
-    static Mirror open(Path directory, String remoteUrl, Duration minIdleTimeout, Optional<Integer> maxReadsPerSecond)
+    @VisibleForTesting
+    public static Mirror open(
+            Path directory, String remoteUrl, Duration minIdleTimeout, Optional<Integer> maxReadsPerSecond)
             throws IOException {
         Mirror mirror = new Mirror(directory.toAbsolutePath(), remoteUrl, minIdleTimeout, maxReadsPerSecond);
         mirror.files.writeLayout();
@@ -94,14 +99,28 @@ public final class Mirror {
         return mirror;
     }
 
+    /** Limits all views of this mirror to one fetch or ref listing a second while {@code condition} holds. */
+    public void restrictReadsWhile(BooleanSupplier condition) {
+        fetcher.getReadLimiter().restrictReadsWhile(condition);
+    }
+
     /** Returns a view of this mirror whose commands get a third of the usual share of a busy CPU. */
     public Mirror withLowPriority() {
-        return new Mirror(this, uncheckedGit.withCommandPrefix(List.of("nice", "-n", "5")), allowsPushes);
+        return new Mirror(this, uncheckedGit.withCommandPrefix(List.of("nice", "-n", "5")), allowsPushes, refs);
     }
 
     /** Returns a view of this mirror whose {@link #pushRefs} throws. */
     public Mirror withoutPushes() {
-        return new Mirror(this, uncheckedGit, /* allowsPushes= */ false);
+        return new Mirror(this, uncheckedGit, /* allowsPushes= */ false, refs);
+    }
+
+    /** Returns a view of this mirror whose mainline is the branch of {@code newRefs}. */
+    public Mirror withRefs(QueueRefs newRefs) {
+        return new Mirror(this, uncheckedGit, allowsPushes, newRefs);
+    }
+
+    public QueueRefs getRefs() {
+        return refs;
     }
 
     public Path getDirectory() {
@@ -111,6 +130,7 @@ public final class Mirror {
     /** Replaces the credentials of the remote with those in {@code remoteUrl}. Running commands see the old or the new ones. */
     public void replaceRemoteUrl(String remoteUrl) throws IOException {
         files.replaceRemoteUrl(remoteUrl);
+        submodules.replaceParentUrl(remoteUrl);
     }
 
     public CloneRefs getCloneRefs() {
@@ -136,7 +156,12 @@ public final class Mirror {
 
     /** Returns the runner for commands on {@link #REMOTE}. It throws if the remote stops answering. */
     public Git getRemoteGit() {
-        return addDamageDetection(uncheckedGit.withUserConfig().withStallDetector(stallDetector));
+        return getRemoteGit(List.of());
+    }
+
+    private Git getRemoteGit(List<String> subjects) {
+        return addDamageDetection(
+                uncheckedGit.withUserConfig().withStallDetector(stallDetector.createFactory(subjects)));
     }
 
     /** Returns a copy of {@code git}, which reads objects of this mirror, whose errors can cause a repair. */
@@ -154,6 +179,12 @@ public final class Mirror {
         scheduler.checkPacks();
     }
 
+    /** Deletes all objects, LFS files and mirrors of submodules, which later fetches download again. No checkout may use them. */
+    public void evictFiles() throws IOException {
+        submodules.evictFiles();
+        repair.evictFiles();
+    }
+
     /** Returns a number that each repair changes. */
     public int getGeneration() {
         return repair.getGeneration();
@@ -165,14 +196,19 @@ public final class Mirror {
         return !scheduler.isCheckRunning() && getGeneration() == generation;
     }
 
-    /** Fetches the remote's default branch, and returns its tip. */
+    /** Fetches the mainline, and returns its tip. */
     public String fetchMainline() throws GitException {
         return fetcher.fetchMainline();
     }
 
-    /** Records that {@code commit} was pushed to the default branch, so that the next fetch need not verify it. */
+    /** Records that {@code commit} was pushed to the mainline, so that the next fetch need not verify it. */
     public void recordMainline(String commit) throws GitException {
         fetcher.recordMainline(commit);
+    }
+
+    /** Records the fetched {@code commit} of a fence that is a branch, so that no later fetch or check repeats its history. */
+    public void recordFenceChain(String commit) throws GitException {
+        fetcher.recordFenceChain(commit);
     }
 
     /** Fetches {@code commits} with their history, unless all of it is present. */
@@ -214,12 +250,17 @@ public final class Mirror {
 
     /** Runs {@code git push --porcelain} with {@code arguments}, and returns its result whatever its exit status. */
     public GitResult pushRefs(List<String> arguments, Duration timeout) throws GitException {
+        return pushRefs(arguments, timeout, List.of(String.join(" ", arguments)));
+    }
+
+    /** For a push whose retries have other {@code arguments}. One that shares any of {@code subjects} waits longer for a slow hook. */
+    public GitResult pushRefs(List<String> arguments, Duration timeout, List<String> subjects) throws GitException {
         if (!allowsPushes) {
             throw new GitException("this coordinator may not push " + arguments);
         }
         List<String> command = new ArrayList<>(List.of("push", "--porcelain", "--no-verify", REMOTE));
         command.addAll(arguments);
-        return getRemoteGit().withTimeout(timeout).runUnchecked("", command);
+        return getRemoteGit(subjects).withTimeout(timeout).runUnchecked("", command);
     }
 
     /** Returns whether {@code ancestor} is {@code descendant} or one of its ancestors. Both must be present. */
@@ -231,12 +272,22 @@ public final class Mirror {
         return result.exitStatus() == 0;
     }
 
-    /** Returns whether {@code commit} is on the default branch, as last fetched or pushed. */
+    /** Returns whether {@code commit} is on the mainline, as last fetched or pushed. */
     public boolean isOnMainline(String commit) throws GitException {
         return uncheckedGit
-                        .runUnchecked("", List.of("merge-base", "--is-ancestor", commit, MAINLINE_REF))
+                        .runUnchecked("", List.of("merge-base", "--is-ancestor", commit, refs.getLocalRef()))
                         .exitStatus()
                 == 0;
+    }
+
+    /** Returns whether {@code commit} is the tip of the mainline, as last fetched or pushed. */
+    public boolean isMainlineAt(String commit) throws GitException {
+        repairIfDamaged();
+        return uncheckedGit
+                .runUnchecked("", List.of("rev-parse", "--verify", "--quiet", refs.getLocalRef() + "^{commit}"))
+                .output()
+                .strip()
+                .equals(commit);
     }
 
     /** Returns the tree of {@code revision}, a commit or a tree. */

@@ -8,12 +8,15 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Implements the fetches of a {@link Mirror}. They exclude repairs, and those of the mainline exclude each other. */
+/** Implements the fetches of a {@link Mirror}. They exclude repairs, and those of one mainline exclude each other. */
 final class MirrorFetcher {
     private static final Duration CLONE_TIMEOUT = Duration.ofHours(1);
     private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(10);
@@ -21,11 +24,13 @@ final class MirrorFetcher {
     private final Mirror mirror;
     private final Git uncheckedGit;
     private final SharedState shared;
+    private final BranchState branch;
+    private final String mainlineRef;
 
     /**
      * What all views of one mirror have in common.
      *
-     * @param requestedCommits the absent commits of the threads that wait for {@code mainlineLock}
+     * @param cloneLock lets one branch download the history that all branches share
      */
     record SharedState(
             MirrorFiles files,
@@ -33,13 +38,26 @@ final class MirrorFetcher {
             MirrorMaintenance maintenance,
             CompleteCommits completeCommits,
             RemoteReadLimiter readLimiter,
-            ReentrantLock mainlineLock,
-            Set<String> requestedCommits) {}
+            ReentrantLock cloneLock,
+            Map<String, BranchState> statesByBranch) {}
+
+    /**
+     * What the views of one branch have in common.
+     *
+     * @param requestedCommits the absent commits of the threads that wait for {@code mainlineLock}
+     */
+    record BranchState(
+            ReentrantLock mainlineLock, Set<String> requestedCommits, AtomicReference<String> recordedFence) {}
 
     MirrorFetcher(Mirror mirror, Git uncheckedGit, SharedState shared) {
         this.mirror = mirror;
         this.uncheckedGit = uncheckedGit;
         this.shared = shared;
+        this.mainlineRef = mirror.getRefs().getLocalRef();
+        this.branch = shared.statesByBranch.computeIfAbsent(
+                mainlineRef,
+                unused -> new BranchState(
+                        new ReentrantLock(true), ConcurrentHashMap.newKeySet(), new AtomicReference<>("")));
     }
 
     MirrorFetcher copyForView(Mirror view, Git viewGit) {
@@ -54,7 +72,7 @@ final class MirrorFetcher {
         return runWithMainlineLock(() -> {
             fetchWithMainline(List.of()).requireSuccess();
             String tip = mirror.getGit()
-                    .runCommand("rev-parse", "--verify", MAINLINE_REF)
+                    .runCommand("rev-parse", "--verify", mainlineRef)
                     .getFirstLine();
             shared.completeCommits.addCommits(List.of(tip));
             return tip;
@@ -64,9 +82,20 @@ final class MirrorFetcher {
     void recordMainline(String commit) throws GitException {
         runWithMainlineLock(() -> containsCommits(List.of(commit))
                 && uncheckedGit
-                                .runUnchecked("", List.of("update-ref", MAINLINE_REF, commit))
+                                .runUnchecked("", List.of("update-ref", mainlineRef, commit))
                                 .exitStatus()
                         == 0);
+    }
+
+    /** A failure, as in a concurrent update, only slows the next fetch. */
+    void recordFenceChain(String commit) throws GitException {
+        if (!branch.recordedFence.getAndSet(commit).equals(commit)) {
+            runBetweenRepairs(() -> containsCommits(List.of(commit))
+                    && uncheckedGit
+                                    .runUnchecked("", List.of("update-ref", mainlineRef + "-fence", commit))
+                                    .exitStatus()
+                            == 0);
+        }
     }
 
     void fetchCommits(Collection<String> commits) throws GitException {
@@ -74,12 +103,12 @@ final class MirrorFetcher {
         // Git downloads a requested commit again unless a ref reaches it, so complete ones are not requested.
         Set<String> absentCommits = findAbsentCommits(shared.completeCommits.findUnknownCommits(commits));
         if (!absentCommits.isEmpty()) {
-            shared.requestedCommits.addAll(absentCommits);
+            branch.requestedCommits.addAll(absentCommits);
             try {
                 runWithMainlineLock(
                         () -> tryFetchRequestedCommits(absentCommits) || fetchMissingCommits(absentCommits));
             } finally {
-                shared.requestedCommits.removeAll(absentCommits);
+                branch.requestedCommits.removeAll(absentCommits);
             }
         }
         // An interrupted fetch can leave a commit without its trees.
@@ -115,6 +144,10 @@ final class MirrorFetcher {
                 .requireSuccess();
     }
 
+    RemoteReadLimiter getReadLimiter() {
+        return shared.readLimiter;
+    }
+
     /** Runs {@code git}, which reads from {@link Mirror#REMOTE}, within the limit on reads, and returns its output. */
     String readRemote(Git git, List<String> arguments) throws GitException {
         return shared.readLimiter
@@ -139,12 +172,12 @@ final class MirrorFetcher {
      */
     private boolean tryFetchRequestedCommits(Set<String> commits) {
         Set<String> batch = shared.completeCommits.findUnknownCommits(
-                Stream.concat(commits.stream(), shared.requestedCommits.stream())
+                Stream.concat(commits.stream(), branch.requestedCommits.stream())
                         .toList());
         if (commits.containsAll(batch) || Collections.disjoint(commits, batch)) {
             return false;
         }
-        shared.requestedCommits.removeAll(batch);
+        branch.requestedCommits.removeAll(batch);
         try {
             return fetchMissingCommits(batch);
         } catch (GitException e) {
@@ -162,27 +195,50 @@ final class MirrorFetcher {
         // out.
         if (fetch.errorOutput().contains("unadvertised object")) {
             fetchWithMainline(List.of()).requireSuccess();
-            List<String> missingCommits = new ArrayList<>();
-            for (String commit : commits) {
-                if (!containsCommits(List.of(commit))) {
-                    missingCommits.add(commit);
-                }
-            }
-            fetch = fetchWithMainline(missingCommits);
+            fetch = fetchWithMainline(listIncompleteCommits(commits));
+        }
+        // The commit of a pending change is no tip if its pin is shared and its branch has moved.
+        if (fetch.errorOutput().contains("unadvertised object")) {
+            String prefix = mirror.getRefs().getSharedPinPrefix();
+            // A pattern is resolved in the fetch's own connection, so a concurrent replacement of a pin cannot fail it.
+            String localPrefix = mirror.getRefs().getOwnRef("incoming/shared-");
+            runFetch(
+                            mirror.getRemoteGit().withTimeout(FETCH_TIMEOUT),
+                            List.of("+" + prefix + "*:" + localPrefix + "*"),
+                            "--prune")
+                    .requireSuccess();
+            fetch = fetchWithMainline(listIncompleteCommits(commits));
         }
         fetch.requireSuccess();
         shared.completeCommits.addCommits(commits);
         return true;
     }
 
+    private List<String> listIncompleteCommits(Collection<String> commits) throws GitException {
+        List<String> incompleteCommits = new ArrayList<>();
+        for (String commit : commits) {
+            if (!containsCommits(List.of(commit))) {
+                incompleteCommits.add(commit);
+            }
+        }
+        return incompleteCommits;
+    }
+
     /** Updates the mainline ref too, which tells the remote what the next fetch can omit. */
     private GitResult fetchWithMainline(Collection<String> commits) throws GitException {
-        List<String> refspecs = Stream.concat(Stream.of("+HEAD:" + MAINLINE_REF), commits.stream())
+        List<String> refspecs = Stream.concat(
+                        Stream.of("+" + mirror.getRefs().getRemoteRef() + ":" + mainlineRef), commits.stream())
                 .toList();
         // With --keep even a small clone is stored as a pack, which git syncs. Without a commit graph, which
         // git otherwise writes only in a garbage collection, each search for a merge base parses commits.
-        return mirror.getGit().runCommand("for-each-ref", MAINLINE_REF).output().isEmpty()
-                ? runFetch(mirror.getRemoteGit().withTimeout(CLONE_TIMEOUT), refspecs, "--keep", "--write-commit-graph")
+        return mirror.getGit().runCommand("for-each-ref", mainlineRef).output().isEmpty()
+                ? GitTask.runWithLock(
+                        shared.cloneLock,
+                        () -> runFetch(
+                                mirror.getRemoteGit().withTimeout(CLONE_TIMEOUT),
+                                refspecs,
+                                "--keep",
+                                "--write-commit-graph"))
                 : runFetch(mirror.getRemoteGit().withTimeout(FETCH_TIMEOUT), refspecs);
     }
 
@@ -205,7 +261,7 @@ final class MirrorFetcher {
     }
 
     private <T> T runWithMainlineLock(GitTask<T> task) throws GitException {
-        return GitTask.runWithLock(shared.mainlineLock, () -> runBetweenRepairs(task));
+        return GitTask.runWithLock(branch.mainlineLock, () -> runBetweenRepairs(task));
     }
 
     private <T> T runBetweenRepairs(GitTask<T> task) throws GitException {

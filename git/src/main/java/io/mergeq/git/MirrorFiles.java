@@ -129,6 +129,12 @@ final class MirrorFiles {
         deleteFiles("objects/.*|gc\\.log");
     }
 
+    /** Frees the space of the objects first, because {@link #deleteRefs} writes files. */
+    void deleteDownloads() throws IOException {
+        deleteFiles("(objects|lfs)/.*");
+        deleteRefs();
+    }
+
     /** Unlike {@link Files#walk}, tolerates files that git deletes concurrently. */
     List<Path> listFiles() {
         return Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(directory.toFile()))

@@ -100,6 +100,10 @@ final class MirrorRepair {
         return damage.isPresent();
     }
 
+    void evictFiles() throws IOException {
+        editExclusively(files::deleteDownloads);
+    }
+
     private boolean hasValidRefs() throws GitException {
         return listRefs().exitStatus() == 0;
     }

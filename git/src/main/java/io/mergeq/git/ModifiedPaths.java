@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.ChangeId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;

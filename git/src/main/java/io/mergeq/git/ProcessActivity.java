@@ -6,9 +6,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -22,10 +20,6 @@ record ProcessActivity(String counters, Duration cpuTime) {
 
     /** These counts include failed calls, and an idle curl 8 keeps reading an empty descriptor. */
     private static final Pattern SYSTEM_CALL_COUNT = Pattern.compile("sysc[rw]: \\d+");
-
-    /** A line of /proc/net/tcp. The groups are tx_queue and the inode. */
-    private static final Pattern TCP_SOCKET =
-            Pattern.compile("(?m)^ *\\d+:(?: +\\S+){3} (\\w+):\\w+(?: +\\S+){4} +(\\d+)");
 
     static ProcessActivity readActivity(List<ProcessHandle> processes) {
         StringBuilder counters = new StringBuilder();
@@ -59,23 +53,12 @@ record ProcessActivity(String counters, Duration cpuTime) {
     /** The I/O counters also omit send(2), and the kernel may need minutes to transmit what one call has passed to it. */
     private static String readSendQueues(Path directory) {
         StringBuilder queues = new StringBuilder();
-        try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(directory.resolve("fd"));
-                DirectoryStream<Path> tables = Files.newDirectoryStream(directory.resolve("net"), "{tcp,tcp6}")) {
-            Set<String> files = new HashSet<>();
+        try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(directory.resolve("fd"))) {
             for (Path descriptor : descriptors) {
-                files.add(Files.readSymbolicLink(descriptor).toString());
-            }
-            if (files.stream().noneMatch(file -> file.startsWith("socket:"))) {
-                return "";
-            }
-            for (Path table : tables) {
-                TCP_SOCKET
-                        .matcher(Files.readString(table))
-                        .results()
-                        .filter(socket -> files.contains("socket:[" + socket.group(2) + "]"))
-                        .map(socket -> socket.group(1))
-                        .distinct()
-                        .forEachOrdered(queues::append);
+                String file = Files.readSymbolicLink(descriptor).toString();
+                if (file.startsWith("socket:")) {
+                    queues.append(ProcessTables.getSendQueues(directory).getOrDefault(file, ""));
+                }
             }
         } catch (IOException | DirectoryIteratorException expected) {
             // The process closed a descriptor or ended.

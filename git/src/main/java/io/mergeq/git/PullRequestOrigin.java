@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param author the login of the user who opened it; empty if unknown
  * @param headBranch the branch of the queue's repository that holds its commits; null for a fork
  * @param labelEventId identifies the addition of the label that requested this change
+ * @param labelTimeS the Unix time of that addition on the host's clock; 0 if unknown
  * @param baseChangeId the change whose branch the pull request targeted when it was queued or approved; null if none
  * @param headHistoryStart the time, on the host's clock, after which the head was only fast-forwarded; 0 if unknown
  * @param stackedApprovers the users whose approvals, given against the branch of {@code baseChangeId}, were verified
@@ -22,9 +23,35 @@ public record PullRequestOrigin(
         String author,
         @Nullable String headBranch,
         String labelEventId,
+        long labelTimeS,
         @Nullable String baseChangeId,
         long headHistoryStart,
-        List<String> stackedApprovers) {
+        List<String> stackedApprovers,
+        boolean hasLowPriorityLabel) {
+    public PullRequestOrigin(
+            long number,
+            String url,
+            String title,
+            String author,
+            @Nullable String headBranch,
+            String labelEventId,
+            @Nullable String baseChangeId,
+            long headHistoryStart,
+            List<String> stackedApprovers) {
+        this(
+                number,
+                url,
+                title,
+                author,
+                headBranch,
+                labelEventId,
+                0,
+                baseChangeId,
+                headHistoryStart,
+                stackedApprovers,
+                false);
+    }
+
     public static PullRequestOrigin fromProto(GitChangeProto.PullRequestOrigin origin) {
         return new PullRequestOrigin(
                 origin.getNumber(),
@@ -33,9 +60,11 @@ public record PullRequestOrigin(
                 origin.getAuthor(),
                 Strings.emptyToNull(origin.getHeadBranch()),
                 origin.getLabelEventId(),
+                origin.getLabelTimeS(),
                 Strings.emptyToNull(origin.getBaseChangeId()),
                 origin.getHeadHistoryStart(),
-                List.copyOf(origin.getStackedApproversList()));
+                List.copyOf(origin.getStackedApproversList()),
+                origin.getHasLowPriorityLabel());
     }
 
     public GitChangeProto.PullRequestOrigin toProto() {
@@ -46,9 +75,11 @@ public record PullRequestOrigin(
                 .setAuthor(author)
                 .setHeadBranch(Strings.nullToEmpty(headBranch))
                 .setLabelEventId(labelEventId)
+                .setLabelTimeS(labelTimeS)
                 .setBaseChangeId(Strings.nullToEmpty(baseChangeId))
                 .setHeadHistoryStart(headHistoryStart)
                 .addAllStackedApprovers(stackedApprovers)
+                .setHasLowPriorityLabel(hasLowPriorityLabel)
                 .build();
     }
 

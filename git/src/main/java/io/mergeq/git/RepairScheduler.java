@@ -37,7 +37,7 @@ final class RepairScheduler {
 
     void detectDamage(GitResult result) {
         if (DamageMessages.reportsDamage(result)) {
-            requestCheck();
+            requestCheck(result);
         }
     }
 
@@ -47,7 +47,7 @@ final class RepairScheduler {
      */
     void rejectErrors(GitResult result) throws GitException {
         if (DamageMessages.reportsError(result)) {
-            requestCheck();
+            requestCheck(result);
             throw result.toException();
         }
     }
@@ -56,7 +56,10 @@ final class RepairScheduler {
         return reportCount.get();
     }
 
-    private void requestCheck() {
+    private void requestCheck(GitResult cause) {
+        if (!checkRequested) {
+            LOGGER.info("The git mirror may be damaged: {}", cause.toException().getMessage());
+        }
         reportCount.incrementAndGet();
         checkRequested = true;
     }

@@ -2,7 +2,7 @@ package io.mergeq.git;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,7 +35,15 @@ public record SquashedMessage(String author, String text) {
     /** Each id has its own line, because hooks may limit the length of a line. */
     public static final String COMMIT_PREFIX = "Mergeq-Commit: ";
 
+    /** Starts the trailer that names the group from which a commit has landed. */
+    public static final String BUILD_PREFIX = "Mergeq-Build: ";
+
+    /** Marks each commit of a group but the last, because no build has tested its tree. */
+    public static final String UNTESTED_TRAILER = "Mergeq-Bisect: skip";
+
     private static final Pattern COMMIT_TRAILER = Pattern.compile("(?m)^" + COMMIT_PREFIX + "([0-9a-f]{40})$");
+
+    private static final Pattern RESERVED_TRAILER = Pattern.compile(RESERVED_TRAILER_REGEX, Pattern.CASE_INSENSITIVE);
 
     /** Git reads no trailers after a scissors line. */
     private static final Pattern RESERVED_LINE = Pattern.compile(
@@ -78,8 +86,18 @@ public record SquashedMessage(String author, String text) {
                 .toList();
     }
 
-    /** Describes {@code allCommits} of {@code change}, which are ordered from the oldest. */
-    static SquashedMessage composeMessage(Git git, ChangeId id, GitChange change, List<SourceCommit> allCommits)
+    /** Returns the lines of {@code message} that resemble one of mergeq's trailers. */
+    public static List<String> listReservedTrailers(String message) {
+        // These are the line terminators of Pattern.
+        return Splitter.onPattern("[\\n\\r\\x{85}\\x{2028}\\x{2029}]")
+                .splitToStream(message)
+                .filter(line -> RESERVED_TRAILER.matcher(line).lookingAt())
+                .toList();
+    }
+
+    /** Describes {@code allCommits} of {@code change}, which are ordered from the oldest. {@code groupTrailers} precede the list of commits. */
+    static SquashedMessage composeMessage(
+            Git git, ChangeId id, GitChange change, List<SourceCommit> allCommits, List<String> groupTrailers)
             throws GitException {
         List<SourceCommit> commits =
                 allCommits.stream().filter(commit -> !commit.isMerge()).toList();
@@ -117,6 +135,7 @@ public record SquashedMessage(String author, String text) {
         if (!change.submitter().isEmpty()) {
             trailers.add("Mergeq-Submitter: " + change.submitter());
         }
+        trailers.addAll(groupTrailers);
         allCommits.forEach(commit -> trailers.add(COMMIT_PREFIX + commit.id()));
         trailers.add(CHANGE_ID_PREFIX + id);
         return new SquashedMessage(

@@ -3,7 +3,10 @@ package io.mergeq.git;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
@@ -36,12 +39,17 @@ public final class SubmoduleMirrors {
 
     private final Map<String, SubmoduleTags> tagsByUrl = new ConcurrentHashMap<>();
     private final Path directory;
-    private final String parentUrl;
+    private volatile String parentUrl;
     private final Map<String, Mirror> mirrorsByUrl = new HashMap<>();
 
     SubmoduleMirrors(Path parentDirectory, String parentUrl) {
         this.directory = Path.of(parentDirectory + "-submodules");
         this.parentUrl = parentUrl;
+    }
+
+    /** Makes relative URLs use the credentials in {@code url}. */
+    void replaceParentUrl(String url) {
+        parentUrl = url;
     }
 
     /** Returns the repositories that {@code urls}, which are values of {@code .gitmodules}, name. It omits invalid ones. */
@@ -113,6 +121,56 @@ public final class SubmoduleMirrors {
         }
     }
 
+    /** Returns whether {@code url} names another repository for each URL of the enclosing one. */
+    public static boolean isRelativeUrl(String url) {
+        return url.startsWith("./") || url.startsWith("../");
+    }
+
+    /**
+     * Returns whether the submodule to which {@code relativeUrls} lead from {@code rootUrl} has {@code commit}. It downloads that
+     * commit without its history into {@code scratchDirectory}, which it deletes.
+     */
+    public static boolean hasRemoteCommit(
+            String rootUrl, List<String> relativeUrls, String commit, Path scratchDirectory) throws IOException {
+        String url = rootUrl;
+        for (String relativeUrl : relativeUrls) {
+            url = resolveUrl(url, relativeUrl);
+        }
+        deleteDirectory(scratchDirectory);
+        try {
+            Mirror.open(scratchDirectory, url)
+                    .getRemoteGit()
+                    .runCommand("fetch", "--quiet", "--no-tags", "--depth=1", Mirror.REMOTE, commit);
+            return true;
+        } catch (GitException e) {
+            String message = String.valueOf(e.getMessage());
+            if (Mirror.MISSING_COMMIT_ERROR.matcher(message).find()
+                    || MISSING_REPOSITORY_ERROR.matcher(message).find()) {
+                return false;
+            }
+            throw e;
+        } finally {
+            deleteDirectory(scratchDirectory);
+        }
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    /** Nested submodules have their mirrors in the same directory. */
+    synchronized void evictFiles() throws IOException {
+        mirrorsByUrl.clear();
+        tagsByUrl.clear();
+        deleteDirectory(directory);
+    }
+
+    private static void deleteDirectory(Path path) throws IOException {
+        if (Files.exists(path)) {
+            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
     private static GitException classifyFetchError(String url, String commit, String message) {
         if (Mirror.MISSING_COMMIT_ERROR.matcher(message).find()) {
             return new GitException(INVALID_SUBMODULE + ": " + url + " does not have commit " + commit);
@@ -125,7 +183,7 @@ public final class SubmoduleMirrors {
     static String resolveUrl(String parentUrl, String url) throws GitException {
         String base = parentUrl.replaceFirst("/*$", "/");
         String rest = url;
-        while (rest.startsWith("./") || rest.startsWith("../")) {
+        while (isRelativeUrl(rest)) {
             if (rest.startsWith("../")) {
                 base = LAST_PATH_SEGMENT.matcher(base).replaceFirst("$1");
             }

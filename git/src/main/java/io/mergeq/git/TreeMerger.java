@@ -68,7 +68,7 @@ public final class TreeMerger {
                 break;
             }
         }
-        // Release 0.4 and earlier left the merge of several base commits to git.
+        // Git merges base commits that conflict, and all those of release 0.4 and earlier.
         for (int index = 1; change.computedBase().merges().isEmpty() && index < commits.size(); index++) {
             tree = mergeCommit(tree, commits.subList(0, index), commits.get(index))
                     .tree();
@@ -91,6 +91,13 @@ public final class TreeMerger {
                 List.of(writer.writeInternalCommit(trees.get(0), List.of(), ChangeApplier.TRIAL_TIME_S, ""));
         return mergeCommit(
                 trees.get(1), root, writer.writeInternalCommit(trees.get(2), root, ChangeApplier.TRIAL_TIME_S, ""));
+    }
+
+    /** Returns whether the merge {@code commit} has no edits besides those of its {@code parents}. */
+    public boolean isAutomaticMerge(String commit, List<String> parents) throws GitException {
+        return parents.size() == 2
+                && mergeCommit(mirror.readTreeId(parents.get(0)), parents.subList(0, 1), parents.get(1))
+                        .hasTree(mirror.readTreeId(commit));
     }
 
     /** Returns the elements of {@code paths} that have the attribute {@code merge=union} in {@code commit}. */

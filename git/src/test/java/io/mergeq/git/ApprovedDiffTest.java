@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ApprovedDiffTest {
@@ -118,6 +119,121 @@ class ApprovedDiffTest {
                         Instant.ofEpochSecond(1),
                         landing,
                         id -> true))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "merge, '', true",
+        "rebase, '', true",
+        "merge, extra, false",
+        "rebase, extra, false",
+        "merge, later, false"
+    })
+    void updatedBranchHasTheSameDiffUnlessItHasAFurtherEdit(String style, String editedPath, boolean expectedSame)
+            throws IOException {
+        String tip = remote.pushToMainline(Map.of("later", "text"));
+        remote.checkOutRevision(style.equals("merge") ? guard : tip);
+        remote.getCloneGit()
+                .runCommand(
+                        "merge",
+                        "--no-commit",
+                        style.equals("merge") ? "--no-ff" : "--squash",
+                        style.equals("merge") ? tip : guard);
+        remote.writeFiles(editedPath.isEmpty() ? Map.of() : Map.of(editedPath, "unreviewed"));
+
+        assertThat(hasSameDiff(guard, remote.commitAndPush("updated", "Update")))
+                .isEqualTo(expectedSame);
+    }
+
+    @Test
+    void updateKeepsNoApprovalOfARevertThatTheDiffHid() throws IOException {
+        String approved =
+                createChild(Map.of("users.py", "remove()\n", "typo", "fixed")).commit();
+        String tip = mergeIntoMainline(root, guard, "Merge the guard");
+        String head = remote.createBranch("rebased", tip, Map.of("users.py", "remove()\n", "typo", "fixed"))
+                .commit();
+
+        assertThat(hasSameDiff(approved, head)).isFalse();
+    }
+
+    @Test
+    void branchThatDropsAnApprovedEditHasAnotherDiff() throws IOException {
+        String approved = createChild(Map.of("typo", "fixed")).commit();
+
+        assertThat(hasSameDiff(approved, guard)).isFalse();
+    }
+
+    @Test
+    void updateKeepsNoApprovalIfALaterCommitUndoesAFurtherEdit() throws IOException {
+        String edited = remote.createBranch("edited", guard, Map.of("users.py", "unreviewed\n"))
+                .commit();
+        String head = remote.createBranch("undone", edited, Map.of("users.py", "require_admin()\nremove()\n"))
+                .commit();
+
+        assertThat(hasSameDiff(guard, head)).isFalse();
+    }
+
+    @Test
+    void updateKeepsNoApprovalIfItMergesAnotherBranchWithoutItsEdits() throws IOException {
+        String other =
+                remote.createBranch("other", root, Map.of("key", "unreviewed")).commit();
+
+        assertThat(hasSameDiff(guard, updateBranch(guard, "merge", "--strategy=ours", other)))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"merge, merge", "merge, rebase", "rebase, merge", "rebase, rebase"})
+    void repeatedUpdatesOfSeveralCommitsKeepTheApproval(String firstStyle, String secondStyle) throws IOException {
+        String approved = createChild(Map.of("typo", "fixed")).commit();
+        String updated = updateBranch(approved, firstStyle, remote.pushToMainline(Map.of("first", "text")));
+        String head = updateBranch(updated, secondStyle, remote.pushToMainline(Map.of("second", "text")));
+
+        assertThat(hasSameDiff(approved, head)).isTrue();
+    }
+
+    private String updateBranch(String commit, String... gitArguments) throws IOException {
+        remote.checkOutRevision(commit);
+        remote.getCloneGit().runCommand(gitArguments);
+        remote.getCloneGit().runCommand("push", "--force", remote.getUrl(), "HEAD:refs/heads/updated");
+        return remote.getCloneGit().runCommand("rev-parse", "HEAD").getFirstLine();
+    }
+
+    private boolean hasSameDiff(String approved, String head) throws IOException {
+        mirror.fetchMainline();
+        mirror.fetchCommits(List.of(approved, head));
+        return diffs.hasSameDiff(approved, head, FUTURE, root, id -> true);
+    }
+
+    @Test
+    void copiedTrailerDoesNotHideARevert() throws IOException {
+        remote.checkOutRevision(guard);
+        remote.getCloneGit().runCommand("commit", "--amend", "--message=Guard\n\nMergeq-Change-Id: earlier");
+        guard = remote.getCloneGit().runCommand("rev-parse", "HEAD").getFirstLine();
+        remote.getCloneGit().runCommand("push", "--force", remote.getUrl(), "HEAD:refs/heads/guard");
+        GitChange change = createChild(Map.of("users.py", "remove()\n", "typo", "fixed"));
+        mergeIntoMainline(root, guard, "Merge\n\nMergeq-Commit: " + guard + "\nMergeq-Change-Id: guard");
+
+        assertThat(diffs.listUnshownPaths(change, Instant.ofEpochSecond(1), root, id -> true))
+                .containsExactly("users.py");
+    }
+
+    @Test
+    void conflictOfMergeBasesThatBothSidesResolvedEquallyIsValid() throws IOException {
+        String other = remote.createBranch("other", root, Map.of("users.py", "log()\nremove()\n"))
+                .commit();
+        for (String branch : List.of(TestRemote.MAINLINE, "work")) {
+            remote.checkOutRevision(other);
+            remote.getCloneGit().runUnchecked("", List.of("merge", guard));
+            remote.writeFiles(Map.of("users.py", "require_admin()\nlog()\nremove()\n", branch, "1"));
+            remote.commitAndPush(branch, "Merge");
+        }
+        String head = remote.resolveRevision("work");
+        mirror.fetchCommits(List.of(head));
+
+        assertThat(diffs.listUnshownPaths(
+                        new GitChange("work", head, List.of(other, guard)), FUTURE, mirror.fetchMainline(), id -> true))
                 .isEmpty();
     }
 

@@ -44,7 +44,7 @@ class GitTest {
     void readsThatReturnNoDataCountAsIdle() {
         Git git = new Git(directory)
                 .withTimeout(Duration.ofSeconds(30))
-                .withStallDetector(new StallDetector(Duration.ofSeconds(1)));
+                .withStallDetector(new StallDetector(Duration.ofSeconds(1)).createFactory(List.of()));
         String script = "mkfifo pipe; while :; do read </dev/null; read -t 0.1 <>pipe; done";
 
         assertThatThrownBy(() -> git.runCommand("-c", "alias.poll=!bash -c '" + script + "'", "poll"))

@@ -2,8 +2,8 @@ package io.mergeq.git;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -3,8 +3,8 @@ package io.mergeq.git;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.git.testing.MirrorDamage;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package io.mergeq.planner;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.attribution.LostBuilds;
-import io.mergeq.core.ledger.JobLedger;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.state.JobLedger;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.VerdictRules;
+import io.mergeq.planner.verdict.LostBuilds;
 import java.util.Collections;
 import java.util.List;
 
@@ -79,6 +79,6 @@ public record JobAdmission(
     }
 
     public int getMaxBuildCount() {
-        return jobs.isEmpty() ? Integer.MAX_VALUE : MAX_BUILDS_PER_ROUND;
+        return jobs.stream().allMatch(RequiredJob::runsOnTeamCi) ? Integer.MAX_VALUE : MAX_BUILDS_PER_ROUND;
     }
 }

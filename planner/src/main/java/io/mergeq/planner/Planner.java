@@ -1,12 +1,12 @@
 package io.mergeq.planner;
 
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.state.PendingChange;
 import java.util.List;
 
 /**
- * Proposes commands for one queue. It performs no I/O and runs on the thread that applies commands.
+ * Proposes commands for one queue, or for all queues of a cluster. It performs no I/O and runs on the thread that applies commands.
  *
  * <p>The caller passes every transition to {@link #observeTransition} before it applies the next command. It calls
  * {@link #planRound} after a batch of transitions and at {@link #getNextRoundAtMs}, but only once every command of the
@@ -39,4 +39,17 @@ public interface Planner {
 
     /** Says before each round whether a check or a confirming build waits for the workers of a required job. */
     default void setSlotAwaited(boolean isSlotAwaited) {}
+
+    /** Returns whether the policy currently ends the holds for verification. Otherwise those changes are released at once. */
+    default boolean verifiesChanges() {
+        return false;
+    }
+
+    /** Sets the terms of the next round. Until the first call, the queue has the cluster to itself. */
+    default void setAllowance(SlotAllowance allowance) {}
+
+    /** Returns what the latest round could not fund. The queue gets another round once other queues have freed enough slots. */
+    default SlotDemand getDemand() {
+        return SlotDemand.ANY;
+    }
 }

@@ -63,6 +63,10 @@ package io.mergeq.planner;
  * @param priceMemory the weight of the recent mean price in the price of a slot, relative to that of the free slots
  * @param intermittentHoldProbability a change that is this likely to have an intermittent defect is held once it is old
  * @param intermittentHoldAge that age
+ * @param blockedDescendantWeight the weight, in the value of a result, of the most critical descendant that has no deciding build yet
+ * @param unmaskedShare the share of a dependency's failures that do not hide the head's own, if builds report every failure
+ * @param continuationWeight the weight of what the rest of a build reveals after it has reported a failure
+ * @param namedTestRejectionShare the factor on both limits of a false rejection if the failures name a test
  * @param path the weights of the correction of the value of a path's first build
  * @param hedge the same for its further builds
  * @param probe the same for a probe
@@ -127,6 +131,10 @@ public record PlannerParameters(
         double priceMemory,
         double intermittentHoldProbability,
         double intermittentHoldAge,
+        double blockedDescendantWeight,
+        double unmaskedShare,
+        double continuationWeight,
+        double namedTestRejectionShare,
         FeatureWeights path,
         FeatureWeights hedge,
         FeatureWeights probe) {
@@ -171,7 +179,7 @@ public record PlannerParameters(
             /* reserveShare= */ 0.0263,
             /* preemptionMargin= */ 2.92,
             /* maxFalseRejectionProbability= */ 0.017,
-            /* maxLateFalseRejectionProbability= */ 0.1,
+            /* maxLateFalseRejectionProbability= */ 0.05,
             /* maxVerdictDelay= */ 5.25,
             /* maxIntermittentOdds= */ 0.3,
             /* intermittentPrior= */ 0.0002,
@@ -190,6 +198,10 @@ public record PlannerParameters(
             /* priceMemory= */ 0.654,
             /* intermittentHoldProbability= */ 0.664,
             /* intermittentHoldAge= */ 3,
+            /* blockedDescendantWeight= */ 0.5,
+            /* unmaskedShare= */ 0.8,
+            /* continuationWeight= */ 1,
+            /* namedTestRejectionShare= */ 0.25,
             /* path= */ new FeatureWeights(
                     /* bias= */ 0.13,
                     /* age= */ 0.27,

@@ -1,20 +1,29 @@
 package io.mergeq.planner;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.planner.adaptive.AdaptivePlanner;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.planner.baseline.BatchPlanner;
 import io.mergeq.planner.baseline.BestFirstPlanner;
 import io.mergeq.planner.baseline.QueueOrderPlanner;
+import io.mergeq.planner.grouping.GroupingParameters;
+import io.mergeq.planner.grouping.RegimePlanner;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
 /** The named planning policies. */
 public enum Policy {
-    /** Learns from every build, and funds the builds that are expected to save the most delay. */
+    /** Learns from every build, and funds the builds that are expected to save the most delay. Under overload it lands groups. */
     ADAPTIVE("adaptive"),
+    /**
+     * Like {@link #ADAPTIVE}, but under overload changes enter the queue as groups without verification, and are probed there. It lost the
+     * comparison in journal/groups-under-overload.md.
+     */
+    GROUPS_IN_QUEUE("groups-in-queue"),
     /** Funds the likeliest paths under fixed probabilities. */
     BEST_FIRST("best-first"),
+    /** Lands groups of consecutive changes, and bisects a failed group. */
+    BATCH("batch"),
     /** Assumes that every dependency lands. */
     SINGLE_PATH("single-path"),
     /** Builds a change only once its dependencies are final. */
@@ -44,8 +53,13 @@ public enum Policy {
      */
     public Planner createPlanner(QueueView queue, List<ChangeOutcome> recentOutcomes) {
         return switch (this) {
-            case ADAPTIVE -> new AdaptivePlanner(queue, recentOutcomes, PlannerParameters.DEFAULT);
+            case ADAPTIVE ->
+                new RegimePlanner(queue, recentOutcomes, PlannerParameters.DEFAULT, new GroupingParameters());
+            case GROUPS_IN_QUEUE ->
+                new RegimePlanner(
+                        queue, recentOutcomes, PlannerParameters.DEFAULT, GroupingParameters.createInQueueVariant());
             case BEST_FIRST -> new BestFirstPlanner(queue);
+            case BATCH -> new BatchPlanner(queue);
             case SINGLE_PATH -> new QueueOrderPlanner(queue, true);
             case NO_SPECULATION -> new QueueOrderPlanner(queue, false);
         };

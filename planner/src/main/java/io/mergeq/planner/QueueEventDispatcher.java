@@ -1,6 +1,5 @@
 package io.mergeq.planner;
 
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.AttributionEventVisitor;
@@ -8,6 +7,7 @@ import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.MainlineEventVisitor;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.event.QueueEventVisitor;
+import io.mergeq.core.event.Transition;
 
 /** Translates every type of event into calls of a {@link QueueObserver}. */
 public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEventVisitor, AttributionEventVisitor {
@@ -44,6 +44,11 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
     }
 
     @Override
+    public void visit(QueueEvent.TargetFailed event) {
+        observer.observeReportedFailure(event.build());
+    }
+
+    @Override
     public void visit(QueueEvent.BuildFinished event) {
         observer.observeCompletion(event.build(), event.report());
     }
@@ -62,6 +67,11 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
 
     @Override
     public void visit(MainlineEvent.BuildsInvalidated event) {
+        observer.observeUpdate(event.change());
+    }
+
+    @Override
+    public void visit(MainlineEvent.ChangeSeparated event) {
         observer.observeUpdate(event.change());
     }
 
@@ -98,6 +108,9 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
     public void visit(AttributionEvent.FailureDeferred event) {
         observer.observeUpdate(event.change());
     }
+
+    @Override
+    public void visit(AttributionEvent.FailureConfirmed event) {}
 
     @Override
     public void visit(AttributionEvent.FailuresDiscarded event) {

@@ -1,10 +1,10 @@
 package io.mergeq.planner;
 
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.CancelReason;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
 import org.jspecify.annotations.Nullable;
 
 /** The effects of queue events that matter to a planner. {@link QueueEventDispatcher} calls it. */
@@ -35,6 +35,9 @@ public interface QueueObserver {
     default void observeCancelRequest(BuildSpec build, CancelReason reason) {
         observeUpdate(build.head());
     }
+
+    /** The running build has further {@code BuildRecord.reportedFailures}. */
+    default void observeReportedFailure(BuildSpec build) {}
 
     default void observeCompletion(BuildSpec build, BuildReport report) {
         observeUpdate(build.head());

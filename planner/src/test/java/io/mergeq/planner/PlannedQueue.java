@@ -3,28 +3,33 @@ package io.mergeq.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.InMemoryChangeHistory;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.CancelReason;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.model.TestResults;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.attribution.FailureAttribution;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,14 +39,19 @@ public final class PlannedQueue {
     private static final SessionId SESSION = new SessionId("session");
 
     private final InMemoryChangeHistory history = new InMemoryChangeHistory();
+    private final List<Transition> transitions = new ArrayList<>();
     private final QueueStateMachine machine = new QueueStateMachine(history);
-    private final Policy policy;
+    private final BiFunction<QueueView, List<ChangeOutcome>, Planner> plannerFactory;
     private final FailureAttribution attribution = new FailureAttribution(getView());
     private Planner planner;
     private long nowMs;
 
     public PlannedQueue(Policy policy, int budget) {
-        this.policy = policy;
+        this(policy::createPlanner, budget);
+    }
+
+    public PlannedQueue(BiFunction<QueueView, List<ChangeOutcome>, Planner> plannerFactory, int budget) {
+        this.plannerFactory = plannerFactory;
         replacePlanner();
         applyCommand(new Command.InitializeQueue(budget));
         applyCommand(new Command.OpenSession(SESSION, "worker", budget));
@@ -49,7 +59,7 @@ public final class PlannedQueue {
 
     /** Rebuilds the planner from replicated state, as a restarted coordinator does. */
     public void replacePlanner() {
-        planner = policy.createPlanner(
+        planner = plannerFactory.apply(
                 getView(),
                 history.getChanges().stream().map(FinalChange::outcome).toList());
     }
@@ -71,6 +81,15 @@ public final class PlannedQueue {
         return change == null ? null : change.outcome().verdict();
     }
 
+    /** Returns the latest transition in which a change became final. */
+    public Transition getLastVerdictTransition() {
+        return transitions.stream()
+                .filter(transition ->
+                        transition.events().stream().anyMatch(QueueEvent.ChangeResolved.class::isInstance))
+                .reduce((earlier, later) -> later)
+                .orElseThrow();
+    }
+
     public void advanceTime(long durationMs) {
         nowMs += durationMs;
     }
@@ -78,6 +97,7 @@ public final class PlannedQueue {
     public Transition applyCommand(Command command) {
         Transition transition = machine.applyCommand(nowMs, command);
         assertThat(transition.rejection()).as("rejection of %s", command).isNull();
+        transitions.add(transition);
         planner.observeTransition(transition);
         attribution.observeTransition(transition);
         attribution.planRound(nowMs).stream().findFirst().ifPresent(this::applyCommand);
@@ -142,6 +162,29 @@ public final class PlannedQueue {
     public void finishBuild(Build build, BuildResult result, String... failedTargets) {
         applyCommand(
                 new Command.FinishBuild(build.getId(), SESSION, new BuildReport(result, List.of(failedTargets), "")));
+    }
+
+    /** Reports that {@code tests}, each of the form {@code TARGET#NAME}, have failed in the running {@code build}. */
+    public void reportFailures(Build build, String... tests) {
+        applyCommand(new Command.ReportFailures(build.getId(), SESSION, parseTests(tests)));
+    }
+
+    /** Fails {@code build} with {@code tests}, each of the form {@code TARGET#NAME}. All of its other tests pass. */
+    public void failTests(Build build, String... tests) {
+        List<FailedTest> failedTests = parseTests(tests);
+        List<String> failedTargets =
+                failedTests.stream().map(FailedTest::target).distinct().toList();
+        applyCommand(new Command.FinishBuild(
+                build.getId(),
+                SESSION,
+                new BuildReport(BuildResult.FAILED, failedTargets, "")
+                        .withTestResults(new TestResults(failedTests, build.getTargets(), false, true))));
+    }
+
+    private static List<FailedTest> parseTests(String... tests) {
+        return Stream.of(tests)
+                .map(test -> new FailedTest(test.substring(0, test.indexOf('#')), test, ""))
+                .toList();
     }
 
     /** Passes the builds that the planner funds for {@code id}, which has no dependency, until it leaves the graph. */

@@ -2,15 +2,14 @@ package io.mergeq.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.CancelReason;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.Build;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,10 +32,10 @@ class PolicyTest {
             queue.fundBuild("on-" + target, BuildKind.SPECULATIVE);
         }
 
-        Transition failure = queue.runRound().get(0);
+        queue.runRound();
 
         assertThat(queue.findVerdict("root")).isInstanceOf(Verdict.Failed.class);
-        assertThat(failure.events())
+        assertThat(queue.getLastVerdictTransition().events())
                 .filteredOn(QueueEvent.BuildCancelRequested.class::isInstance)
                 .hasSize(200);
         assertThat(queue.runRound())

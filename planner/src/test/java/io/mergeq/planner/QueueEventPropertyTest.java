@@ -2,16 +2,16 @@ package io.mergeq.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.VerdictRules;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * The consumer of a {@link ReplicatedLog}. Calls never overlap, except for {@link #onReady}, {@link #allowsFences}, {@link #allowsMembershipChanges}
+ * The consumer of a {@link ReplicatedLog}. Calls never overlap, except for {@link #onReady}, {@link #areMembersUpgraded}
  * and {@link #onFatalError}. An exception from any method but {@link #captureSnapshot} is fatal.
  *
  * <p>The state machine must start empty in every process: it receives the latest snapshot, if one exists, and then every
@@ -25,11 +25,8 @@ public interface LogStateMachine<C> {
     /** This node no longer leads. Follows each {@link #onLeaderStart} at most once. */
     void onLeaderStop();
 
-    /** Returns whether the applied entries show that no member runs a release whose members are fixed. */
-    boolean allowsMembershipChanges();
-
-    /** Returns whether every member runs a release that obeys a fence of its process. Any thread may call it. */
-    boolean allowsFences();
+    /** Returns whether the applied entries exclude a release that ignores fences or membership changes. Any thread may call it. */
+    boolean areMembersUpgraded();
 
     /** Returns the time at which the entry {@code data} was proposed. Any thread may call it. */
     long decodeEntryTimeMs(ByteString data);

@@ -9,7 +9,8 @@ import java.time.Duration;
  * @param directory holds the log, the vote and the snapshots; created if absent
  * @param snapshotInterval the longest time between snapshots while entries are applied
  * @param snapshotEntryCount the number of applied entries that triggers a snapshot earlier
- * @param demotionTimeout how long a voter may leave polls unanswered before the leader makes it a learner
+ * @param demotionTimeout how long a voter may leave polls unanswered before the leader makes it a learner. It also scales
+ *     the times after which a leader gives way to a voter with a faster disk or more {@link Remotes}
  * @param requiresState whether the cluster is known not to be new, so that it must not start with every log empty
  */
 public record RaftLogOptions(

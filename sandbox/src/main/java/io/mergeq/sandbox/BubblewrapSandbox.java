@@ -18,8 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,14 +76,21 @@ final class BubblewrapSandbox implements Sandbox {
     private final Path dataDirectory;
     private final Path cacheDirectory;
     private final Path nodeHome;
+    private final Map<String, String> nodeVariables;
     private final Map<String, String> environment;
     private final int userId;
     private final int groupId;
     private final HiddenPaths hiddenPaths;
     private final List<String> systemFileOptions;
 
-    private BubblewrapSandbox(SandboxConfig config, Path dataDirectory, Map<String, String> nodeVariables)
+    /** Writes the system files unless {@code systemFileOptions} names them, because running commands have them mounted. */
+    private BubblewrapSandbox(
+            SandboxConfig config,
+            Path dataDirectory,
+            Map<String, String> nodeVariables,
+            @Nullable List<String> systemFileOptions)
             throws IOException {
+        this.nodeVariables = nodeVariables;
         this.config = config;
         this.dataDirectory = dataDirectory;
         this.cacheDirectory = dataDirectory.resolve("cache");
@@ -95,7 +102,7 @@ final class BubblewrapSandbox implements Sandbox {
         this.groupId = readOwnerId(cacheDirectory, "unix:gid");
         this.hiddenPaths =
                 new HiddenPaths(config, dataDirectory, nodeHome, Toolchain.listDirectories(environment, nodeHome));
-        this.systemFileOptions = writeSystemFiles();
+        this.systemFileOptions = systemFileOptions == null ? writeSystemFiles() : systemFileOptions;
     }
 
     static BubblewrapSandbox open(SandboxConfig config, Path dataDirectory, Map<String, String> nodeVariables)
@@ -103,7 +110,7 @@ final class BubblewrapSandbox implements Sandbox {
         Stream.concat(config.readablePaths().stream(), config.writablePaths().stream())
                 .filter(Files::notExists)
                 .forEach(path -> LOGGER.warn("The sandbox omits {} while it does not exist", path));
-        BubblewrapSandbox sandbox = new BubblewrapSandbox(config, dataDirectory.toAbsolutePath(), nodeVariables);
+        BubblewrapSandbox sandbox = new BubblewrapSandbox(config, dataDirectory.toAbsolutePath(), nodeVariables, null);
         sandbox.requireAvailability();
         RunningBuilds.awaitBuildsThatSee(dataDirectory, FIRST_PROCESS_SCRIPT);
         return sandbox;
@@ -112,11 +119,17 @@ final class BubblewrapSandbox implements Sandbox {
     @Override
     public List<String> createCommandPrefix(
             List<Path> readablePaths, List<Path> writablePaths, Optional<CacheLayer> home) throws IOException {
-        return createCommandPrefix(readablePaths, writablePaths, home, config.network());
+        return createCommandPrefix(createMountTable(readablePaths, writablePaths, home), home, config.network());
     }
 
-    private List<String> createCommandPrefix(
-            List<Path> readablePaths, List<Path> writablePaths, Optional<CacheLayer> home, Network network)
+    @Override
+    public List<String> createRelocatingPrefix(Path directory, Path mountPoint, CacheLayer home) throws IOException {
+        MountTable table = createMountTable(List.of(), List.of(mountPoint), Optional.of(home));
+        table.setSource(mountPoint, directory);
+        return createCommandPrefix(table, Optional.of(home), config.network());
+    }
+
+    private MountTable createMountTable(List<Path> readablePaths, List<Path> writablePaths, Optional<CacheLayer> home)
             throws IOException {
         MountTable table = new MountTable();
         for (Path path : Iterables.concat(
@@ -137,7 +150,10 @@ final class BubblewrapSandbox implements Sandbox {
             table.addMount(path, Mount.WRITABLE);
         }
         hiddenPaths.hidePaths(table);
+        return table;
+    }
 
+    private List<String> createCommandPrefix(MountTable table, Optional<CacheLayer> home, Network network) {
         List<String> prefix = new ArrayList<>();
         if (network == Network.ISOLATED) {
             prefix.addAll(NetworkNamespace.createCommandPrefix());
@@ -158,8 +174,13 @@ final class BubblewrapSandbox implements Sandbox {
     }
 
     @Override
-    public Set<Path> findNodePaths() throws IOException {
-        return hiddenPaths.findNodePaths();
+    public void prefetchHiddenPaths() {
+        hiddenPaths.prefetchPaths();
+    }
+
+    @Override
+    public Sandbox replaceAdditions(SandboxConfig additions) throws IOException {
+        return new BubblewrapSandbox(config.withAdditions(additions), dataDirectory, nodeVariables, systemFileOptions);
     }
 
     @Override
@@ -245,7 +266,8 @@ final class BubblewrapSandbox implements Sandbox {
 
     private Optional<String> findProblem(Optional<CacheLayer> home, Network network)
             throws IOException, InterruptedException {
-        List<String> command = new ArrayList<>(createCommandPrefix(List.of(), List.of(), home, network));
+        List<String> command =
+                new ArrayList<>(createCommandPrefix(createMountTable(List.of(), List.of(), home), home, network));
         command.addAll(List.of("/bin/sh", "-c", ": >\"$0/file\"", cacheDirectory.toString()));
         Process process;
         try {

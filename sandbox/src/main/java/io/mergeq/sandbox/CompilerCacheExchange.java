@@ -63,9 +63,9 @@ public final class CompilerCacheExchange {
         }
     }
 
-    /** Creates an empty exchange for the worker that owns {@code dataDirectory}. */
-    public CompilerCacheExchange(Path dataDirectory, int slotCount) {
-        this.directory = dataDirectory.toAbsolutePath().resolve("caches/v1/exchange");
+    /** Creates the empty exchange {@code name} of the worker that owns {@code dataDirectory}. */
+    public CompilerCacheExchange(Path dataDirectory, String name, int slotCount) {
+        this.directory = LayeredCache.getRootDirectory(dataDirectory).resolve(name);
         this.maxExportCount = EXPORTS_PER_SLOT * slotCount;
     }
 
@@ -74,7 +74,7 @@ public final class CompilerCacheExchange {
             int slotIndex, List<String> origin, OriginTest isLanded, OriginTest isReadable)
             throws IOException, InterruptedException {
         storagesBySlot.remove(slotIndex);
-        deleteOldExports();
+        deleteOldExports(maxExportCount);
         List<Path> importDirectories = new ArrayList<>();
         for (Export export : Iterables.limit(exports, MAX_IMPORT_COUNT)) {
             if (!export.isWithdrawn) {
@@ -96,16 +96,24 @@ public final class CompilerCacheExchange {
         exports.forEach(export -> export.isWithdrawn |= export.directory.equals(storage.exportDirectory()));
     }
 
-    private void deleteOldExports() throws IOException, InterruptedException {
-        if (nextNumber == 0) {
-            FileTrees.deletePaths(directory);
-        }
-        for (Export export : exports.stream().skip(maxExportCount).toList()) {
+    /** Deletes the entries that only the idle slot at {@code slotIndex} may still have used. */
+    public synchronized void evictExports(int slotIndex) throws IOException, InterruptedException {
+        storagesBySlot.remove(slotIndex);
+        deleteOldExports(0);
+    }
+
+    private void deleteOldExports(int keptCount) throws IOException, InterruptedException {
+
+        for (Export export : exports.stream().skip(keptCount).toList()) {
             export.isWithdrawn = true;
             if (storagesBySlot.values().stream().noneMatch(storage -> storage.usesDirectory(export.directory))) {
                 exports.remove(export);
                 FileTrees.deletePaths(export.directory);
             }
+        }
+        if (exports.isEmpty()) {
+            // An earlier process may have left entries.
+            FileTrees.deletePaths(directory);
         }
     }
 }

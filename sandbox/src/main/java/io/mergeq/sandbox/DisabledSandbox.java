@@ -15,6 +15,16 @@ record DisabledSandbox(SandboxConfig config) implements Sandbox {
     }
 
     @Override
+    public List<String> createRelocatingPrefix(Path directory, Path mountPoint, CacheLayer home) {
+        return List.of();
+    }
+
+    @Override
+    public Sandbox replaceAdditions(SandboxConfig additions) {
+        return new DisabledSandbox(config.withAdditions(additions));
+    }
+
+    @Override
     public boolean isolatesHome() {
         return false;
     }

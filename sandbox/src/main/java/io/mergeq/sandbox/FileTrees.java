@@ -8,8 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Operations on the files of a command, whose names the JVM's locale may not decode. None follows a symbolic link. */
@@ -17,17 +20,26 @@ public final class FileTrees {
     private static final String DELETE_SCRIPT =
             "rm -rf \"$@\" || { find \"$@\" -type d ! -perm -700 -exec chmod u+rwx {} ';'; rm -rf \"$@\"; }";
 
-    /** {@code $2} has the mode of a new directory. A directory that denies access is repaired before find enters it. */
+    /**
+     * Writes the directories that changed after {@code $3} to the file {@code $4}, and reads the metadata of their files only.
+     * {@code $2} has the mode of a new directory. A directory that denies access is repaired before find enters it.
+     */
     private static final String RESET_SCRIPT = """
-            find "$1" -name .git -prune -exec rm -rf {} + \
-              -o -type d ! -perm -700 -exec chmod --reference="$2" {} ';' \
-              -o -type d ! -perm "$(stat -c %a "$2")" -exec chmod --reference="$2" {} + \
-              -o ! -type d -cnewer "$2" -exec rm -f {} +""";
+            export LC_ALL=C
+            find "$1" -name .git -prune -exec rm -rf {} + -o -type d \
+              '(' ! -perm -700 -exec chmod --reference="$2" {} ';' \
+              -o ! -perm "$(stat -c %a "$2")" -exec chmod --reference="$2" {} + -o -true ')' \
+              -cnewer "$3" -print0 >"$4" &&
+              xargs -0r sh -c 'find "$@" -maxdepth 1 ! -type d -cnewer "$0" -exec rm -f {} +' "$2" <"$4"
+            """;
 
-    /** Fails if a modified directory has an access control list, which ls marks with a plus sign, and otherwise prints them all. */
+    /**
+     * Selects the directories in the file {@code $2} that changed after {@code $1}. Fails if one has an access control list, which
+     * ls marks with a plus sign, and otherwise prints them all. The status of xargs is 123 if some no longer exist.
+     */
     private static final String LIST_MODIFIED_SCRIPT = """
-            ! find "$1" -type d -cnewer "$2" -exec ls -dnq {} + | grep -q '^.\\{10\\}+' &&
-              find "$1" -type d -cnewer "$2" -print0""";
+            ! xargs -0r sh -c 'find "$@" -maxdepth 0 -cnewer "$0" -exec ls -dnq {} +' "$1" <"$2" | grep -q '^.\\{10\\}+' &&
+              { xargs -0r sh -c 'find "$@" -maxdepth 0 -cnewer "$0" -print0' "$1" <"$2" || [ $? = 123 ]; }""";
 
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
@@ -45,26 +57,49 @@ public final class FileTrees {
         }
     }
 
+    /** Creates the directory {@code copy} with the subdirectories of {@code source}, and a hard link for each other entry. */
+    static void linkFiles(Path source, Path copy) throws IOException, InterruptedException {
+        if (!runScript("cp -al \"$1\" \"$2\"", source, copy)) {
+            throw new IOException("cannot copy " + source + " to " + copy);
+        }
+    }
+
     /** Creates the empty directory {@code timestamp}, whose time {@link #tryUndoModifications} compares files with. */
     public static void recordTimestamp(Path timestamp) throws IOException {
+        long previousTimeS = Files.exists(timestamp) ? readTimeS(timestamp) : Long.MAX_VALUE;
         Files.deleteIfExists(timestamp);
         Files.createDirectory(timestamp);
+        if (previousTimeS < readTimeS(timestamp)) {
+            writeScanThreshold(timestamp, previousTimeS - 1);
+        }
     }
 
     /**
-     * Undoes what git ignores in a working tree. It resets the mode of each directory, and deletes each {@code .git} and
-     * each other file, such as a named pipe, whose content or metadata changed after {@code timestamp}.
+     * Undoes what a forced checkout and {@code git clean} ignore in a working tree. It resets the mode of each directory, and
+     * deletes each {@code .git} and each file, such as a named pipe, whose modification after {@code timestamp} git may miss.
+     *
+     * <p>Git rewrites a tracked file whose ctime differs from that in the index, but compares only whole seconds. It can
+     * therefore miss only a file that it wrote in the second of {@code timestamp}. Writing a file changes the ctime of its
+     * directory, as does creating an untracked one. So only directories that changed after the <em>scan threshold</em> are
+     * searched for files, which is just before the latest timestamp of an earlier second.
      *
      * @return false if the tree has to be created again
      */
     public static boolean tryUndoModifications(Path root, Path timestamp) throws IOException, InterruptedException {
-        return runScript(RESET_SCRIPT, root, timestamp);
+        if (Files.notExists(getScanThresholdFile(timestamp))) {
+            writeScanThreshold(timestamp, 0);
+        }
+        return runScript(
+                RESET_SCRIPT, root, timestamp, getScanThresholdFile(timestamp), getDirectoryListFile(timestamp));
     }
 
-    /** Returns false if no directory below {@code root} got an access control list or a user attribute after {@code timestamp}. */
-    public static boolean mayHaveExtendedAttributes(Path root, Path timestamp)
-            throws IOException, InterruptedException {
-        Process process = createBuilder(LIST_MODIFIED_SCRIPT, root, timestamp).start();
+    /**
+     * Returns false if no remaining directory got an access control list or a user attribute after {@code timestamp}. It must
+     * follow a successful {@link #tryUndoModifications}, which lists the directories.
+     */
+    public static boolean mayHaveExtendedAttributes(Path timestamp) throws IOException, InterruptedException {
+        Process process = createBuilder(LIST_MODIFIED_SCRIPT, timestamp, getDirectoryListFile(timestamp))
+                .start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         try {
             for (String name : Splitter.on('\0').omitEmptyStrings().split(output)) {
@@ -77,6 +112,25 @@ public final class FileTrees {
             return true;
         }
         return process.waitFor() != 0;
+    }
+
+    private static long readTimeS(Path path) throws IOException {
+        return Files.getLastModifiedTime(path).to(TimeUnit.SECONDS);
+    }
+
+    /** The file is replaced atomically, because its time of creation would be too late a threshold. */
+    private static void writeScanThreshold(Path timestamp, long timeS) throws IOException {
+        Path newFile = Files.writeString(Path.of(getScanThresholdFile(timestamp) + ".new"), "");
+        Files.setLastModifiedTime(newFile, FileTime.from(timeS, TimeUnit.SECONDS));
+        Files.move(newFile, getScanThresholdFile(timestamp), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static Path getScanThresholdFile(Path timestamp) {
+        return Path.of(timestamp + "-scan-threshold");
+    }
+
+    private static Path getDirectoryListFile(Path timestamp) {
+        return Path.of(timestamp + "-directories");
     }
 
     private static boolean runScript(String script, Path... arguments) throws IOException, InterruptedException {

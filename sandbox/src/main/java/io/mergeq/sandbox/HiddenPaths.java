@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The credentials and node data that a command must not see, although they may lie below a visible directory. */
 final class HiddenPaths {
@@ -48,8 +47,12 @@ final class HiddenPaths {
         this.finder = new NodeFileFinder(depthsByRoot);
     }
 
-    Set<Path> findNodePaths() throws IOException {
-        return finder.findPaths();
+    void prefetchPaths() {
+        try {
+            finder.findPaths();
+        } catch (IOException ignored) {
+            // hidePaths repeats the search, and throws its error.
+        }
     }
 
     /** Adds the hidden paths to {@code table}, which already has all visible ones. */

@@ -45,9 +45,14 @@ public final class LayeredCache {
 
     /** Creates the cache {@code name} of the node that owns {@code dataDirectory}. */
     public LayeredCache(Path dataDirectory, String name) {
-        this.directory = dataDirectory.toAbsolutePath().resolve("caches/v1").resolve(name);
+        this.directory = getRootDirectory(dataDirectory).resolve(name);
         this.baseDirectory = directory.resolve("base");
         this.validityFile = directory.resolve("boot-id");
+    }
+
+    /** Returns the directory that holds all caches of the node that owns {@code dataDirectory}. */
+    public static Path getRootDirectory(Path dataDirectory) {
+        return dataDirectory.toAbsolutePath().resolve("caches/v1");
     }
 
     /**
@@ -67,7 +72,9 @@ public final class LayeredCache {
         Files.move(file, file.resolveSibling(ORIGIN_FILE_NAME));
     }
 
-    void deleteFiles() throws IOException, InterruptedException {
+    /** Empties the cache. No command may be running. */
+    public synchronized void deleteFiles() throws IOException, InterruptedException {
+        Files.deleteIfExists(validityFile);
         FileTrees.deletePaths(directory);
     }
 
@@ -104,7 +111,7 @@ public final class LayeredCache {
                     directory.resolve(
                             ROOT_NAME + "." + layer.getFileName().toString().substring(prefix.length())));
         }
-        Files.writeString(validityFile, createValidityStamp());
+        Files.writeString(validityFile, createValidityStamp(directory));
     }
 
     /** A random leaf makes room, because evicting the oldest would starve the base if landing takes many builds. */
@@ -167,18 +174,21 @@ public final class LayeredCache {
     }
 
     private void resetCache() throws IOException, InterruptedException {
-        Files.deleteIfExists(validityFile);
         deleteFiles();
+        createCacheDirectory(directory);
+        Files.createDirectory(baseDirectory);
+        Files.writeString(validityFile, createValidityStamp(directory));
+    }
+
+    static void createCacheDirectory(Path directory) throws IOException {
         PrivateFiles.createDirectories(directory);
         // This clears an inherited set-group-ID bit. An overlay cannot modify files of another group than the node's.
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-        Files.createDirectory(baseDirectory);
-        Files.writeString(validityFile, createValidityStamp());
     }
 
     private boolean isValid() throws IOException {
         return Files.exists(validityFile)
-                && Files.readString(validityFile).equals(createValidityStamp())
+                && Files.readString(validityFile).equals(createValidityStamp(directory))
                 && Files.isDirectory(baseDirectory);
     }
 
@@ -186,7 +196,7 @@ public final class LayeredCache {
      * Nothing is synced, so a reboot may have damaged the cache. Tools store the checkout's path and compare its
      * modification times, so a cache is also invalid in any other directory.
      */
-    private String createValidityStamp() throws IOException {
+    static String createValidityStamp(Path directory) throws IOException {
         return FileTrees.readBootId() + directory.toRealPath();
     }
 

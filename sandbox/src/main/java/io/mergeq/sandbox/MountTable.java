@@ -33,6 +33,7 @@ final class MountTable {
     private final Map<Path, Mount> mounts = new TreeMap<>();
 
     private final Map<Path, Path> linkTargets = new TreeMap<>();
+    private final Map<Path, Path> sourcesByMountPoint = new TreeMap<>();
 
     /** Adds the absolute {@code path}, and the symbolic links that lead to it, if it exists. */
     void addMount(Path path, Mount mount) throws IOException {
@@ -48,6 +49,11 @@ final class MountTable {
             }
         }
         mounts.put(realPath, mount);
+    }
+
+    /** Shows the directory {@code source} at the writable entry {@code mountPoint}. */
+    void setSource(Path mountPoint, Path source) throws IOException {
+        sourcesByMountPoint.put(mountPoint.toRealPath(), source.toRealPath());
     }
 
     /** Hides {@code path}, unless it has an entry of its own. */
@@ -96,7 +102,11 @@ final class MountTable {
             arguments.addAll(
                     switch (mount) {
                         case READABLE -> List.of("--ro-bind", name, name);
-                        case WRITABLE -> List.of("--bind", name, name);
+                        case WRITABLE ->
+                            List.of(
+                                    "--bind",
+                                    sourcesByMountPoint.getOrDefault(path, path).toString(),
+                                    name);
                         case TEMPORARY -> List.of("--tmpfs", name);
                         case DEVICES -> List.of("--dev", name);
                         case PROCESSES -> List.of("--proc", name);

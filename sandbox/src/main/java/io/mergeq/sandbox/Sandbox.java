@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** Supplies the command line and the environment that confine a command. Implementations are thread-safe. */
 public interface Sandbox {
@@ -30,6 +29,16 @@ public interface Sandbox {
         }
     }
 
+    /** Returns the paths outside the node's data directory to which commands are expected to write. */
+    static List<Path> listWritablePaths(SandboxConfig config) {
+        if (config.type() == SandboxConfig.Type.BUBBLEWRAP) {
+            return config.writablePaths();
+        }
+        Map<String, String> environment = new DisabledSandbox(config).getEnvironment();
+        return List.of(
+                Path.of(environment.getOrDefault("HOME", "/")), Path.of(environment.getOrDefault("TMPDIR", "/tmp")));
+    }
+
     /**
      * Returns the words to put before a command so that it also sees the given paths, under the same names. The command
      * starts in the caller's working directory, which must be among them.
@@ -41,6 +50,18 @@ public interface Sandbox {
      */
     List<String> createCommandPrefix(List<Path> readablePaths, List<Path> writablePaths, Optional<CacheLayer> home)
             throws IOException;
+
+    /**
+     * Like {@link #createCommandPrefix}, for a command that may write to {@code directory}. If the result is not empty, the command sees it
+     * at {@code mountPoint}, an existing directory that must be the caller's working directory.
+     */
+    List<String> createRelocatingPrefix(Path directory, Path mountPoint, CacheLayer home) throws IOException;
+
+    /** Searches for the paths to hide, so that a call of {@link #createCommandPrefix} soon afterwards can reuse the result. */
+    default void prefetchHiddenPaths() {}
+
+    /** Returns a sandbox of the same type and network that has the paths and variables of {@code additions} instead of its own. */
+    Sandbox replaceAdditions(SandboxConfig additions) throws IOException;
 
     /** Returns false if all commands share the account's home directory. */
     default boolean isolatesHome() {
@@ -57,9 +78,4 @@ public interface Sandbox {
 
     /** Returns the only variables that the command may inherit. */
     Map<String, String> getEnvironment();
-
-    /** Returns the directories and files of clusters and nodes that a command would hide if it started now. */
-    default Set<Path> findNodePaths() throws IOException {
-        return Set.of();
-    }
 }

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,7 +40,7 @@ class BubblewrapSandboxTest {
     private final Path checkout;
     private final Map<String, String> nodeVariables;
 
-    private int commandCount;
+    private final AtomicInteger commandCount = new AtomicInteger();
 
     @BeforeAll
     static void requireBubblewrap() throws Exception {
@@ -150,16 +151,15 @@ class BubblewrapSandboxTest {
     @Test
     @Timeout(120)
     void hidesADataDirectoryThatIsCreatedBetweenRuns() throws Exception {
-        RepeatedCommand command =
+        CapturedCommand command =
                 createCommand(SandboxConfig.DEFAULT.withWritablePaths(directory), "cat ../../later/process.lock");
-        command.runCommand(TIMEOUT);
+        runCommand(command, TIMEOUT);
         writeFiles("later/process.lock");
 
         // The result of a search is reused for a short time.
-        while (!command.runCommand(TIMEOUT).output().isEmpty()) {
+        while (!runCommand(command, TIMEOUT).isEmpty()) {
             Thread.sleep(50);
         }
-        command.stopSandbox();
     }
 
     @Test
@@ -207,13 +207,16 @@ class BubblewrapSandboxTest {
 
     @Test
     void concurrentCommandsHaveDifferentNetworkNamespaces() throws Exception {
-        RepeatedCommand first = createCommand(SandboxConfig.DEFAULT, "readlink /proc/self/ns/net");
-        String namespace = first.runCommand(TIMEOUT).output();
+        String command = """
+                mktemp started-XXXX >/dev/null
+                until [ "$(ls started-* | wc -l)" = 2 ]; do sleep 0.02; done
+                readlink /proc/self/ns/net""";
+        CapturedCommand first = createCommand(SandboxConfig.DEFAULT, command);
+        CapturedCommand second = createCommand(SandboxConfig.DEFAULT, command);
+        FutureTask<String> firstNamespace = new FutureTask<>(() -> runCommand(first, TIMEOUT));
+        new Thread(firstNamespace).start();
 
-        assertThat(runCommand(SandboxConfig.DEFAULT, "readlink /proc/self/ns/net"))
-                .startsWith("net:")
-                .isNotEqualTo(namespace);
-        first.stopSandbox();
+        assertThat(runCommand(second, TIMEOUT)).startsWith("net:").isNotEqualTo(firstNamespace.get());
     }
 
     /** It only reads the routing table, and sends no packet. */
@@ -258,17 +261,17 @@ class BubblewrapSandboxTest {
     }
 
     @Test
-    void serverSurvivesBetweenRunsUntilATimeout() throws Exception {
-        RepeatedCommand command = createCommand(SandboxConfig.DEFAULT, """
-                [ ! -e endless ] || sleep 60
-                if kill -0 "$(cat /tmp/server.pid)"; then printf reused; else sleep 60 & echo $! >/tmp/server.pid; fi""");
+    void serverEndsWithItsRunAndCommandWithItsTimeout() throws Exception {
+        CapturedCommand command = createCommand(SandboxConfig.DEFAULT, """
+                flock --nonblock lock printf free
+                (flock 9 && { sleep 600 & }) 9>lock
+                [ ! -e endless ] || sleep 600""");
 
-        assertThat(command.runCommand(TIMEOUT).output()).isEmpty();
-        assertThat(command.runCommand(TIMEOUT).output()).isEqualTo("reused");
+        assertThat(runCommand(command, TIMEOUT)).isEqualTo("free");
         Path endless = Files.createFile(checkout.resolve("endless"));
-        assertThatThrownBy(() -> command.runCommand(Duration.ofMillis(100))).isInstanceOf(TimeoutException.class);
+        assertThatThrownBy(() -> runCommand(command, Duration.ofMillis(500))).isInstanceOf(TimeoutException.class);
         Files.delete(endless);
-        assertThat(command.runCommand(TIMEOUT).output()).isEmpty();
+        assertThat(runCommand(command, TIMEOUT)).isEqualTo("free");
     }
 
     private List<String> listReadableFiles(SandboxConfig config) throws Exception {
@@ -276,19 +279,20 @@ class BubblewrapSandboxTest {
     }
 
     private String runCommand(SandboxConfig config, String command) throws Exception {
-        RepeatedCommand repeatedCommand = createCommand(config, command);
-        String output = repeatedCommand.runCommand(TIMEOUT).output();
-        repeatedCommand.stopSandbox();
-        return output;
+        return runCommand(createCommand(config, command), TIMEOUT);
     }
 
-    private RepeatedCommand createCommand(SandboxConfig config, String command) throws Exception {
-        return new RepeatedCommand(
-                BubblewrapSandbox.open(config, directory.resolve("data"), nodeVariables),
-                new LayeredCache(directory.resolve("data"), "test-" + commandCount++),
-                checkout,
-                command,
-                1 << 20);
+    private String runCommand(CapturedCommand command, Duration timeout) throws Exception {
+        try (SharedCache.Lease lease =
+                new SharedCache(directory.resolve("data"), "test-" + commandCount.getAndIncrement()).openLease()) {
+            return command.runCommand(checkout, checkout, lease.getLayer(), timeout, bytes -> {})
+                    .output();
+        }
+    }
+
+    private CapturedCommand createCommand(SandboxConfig config, String command) throws Exception {
+        return new CapturedCommand(
+                BubblewrapSandbox.open(config, directory.resolve("data"), nodeVariables), command, 1 << 20);
     }
 
     private void writeFiles(String... names) throws IOException {

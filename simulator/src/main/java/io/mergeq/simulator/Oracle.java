@@ -1,7 +1,7 @@
 package io.mergeq.simulator;
 
 import io.mergeq.api.simulation.Defect;
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.model.FinalState;
 import io.mergeq.simulator.metrics.Metrics;
 import io.mergeq.simulator.metrics.MetricsCollector;
 import io.mergeq.simulator.workload.Workload;

@@ -4,23 +4,28 @@ import io.mergeq.api.mapping.SimulationPayloads;
 import io.mergeq.api.simulation.SimulatedFarm;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.InMemoryChangeHistory;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.QueueOverrides;
+import io.mergeq.core.model.QueueSettings;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.state.ClusterView;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.loop.VirtualEventLoop;
 import io.mergeq.planner.Planner;
-import io.mergeq.planner.attribution.AttributingPlanner;
+import io.mergeq.planner.cluster.ClusterPlanner;
 import io.mergeq.simulator.metrics.Metrics;
 import io.mergeq.simulator.metrics.MetricsCollector;
 import io.mergeq.simulator.workload.Workload;
@@ -29,13 +34,13 @@ import io.mergeq.simulator.workload.WorkloadControl;
 import io.mergeq.worker.simulated.BuildModel;
 import io.mergeq.worker.simulated.SimulatedBuild;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * Runs a workload through the production state machine and a planner in virtual time, on the calling thread. A run is
@@ -52,11 +57,13 @@ public final class Simulator {
 
     private static final double MAX_INCIDENT_WAIT_S = 7 * 86_400;
 
+    private static final int MAX_GROUP_SIZE = 32;
+
     private static final int MAX_ROUNDS_PER_INSTANT = 100_000;
 
     private final Workload workload;
     private final QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory());
-    private final QueueView queue = machine.getView();
+    private final ClusterView cluster = machine.getCluster();
     private final VirtualEventLoop loop = new VirtualEventLoop();
     private final VirtualWorker worker = new VirtualWorker(loop, this::computeBuild, this::applyCommand);
     private final Map<ChangeId, SimulationSpec> simulations = new HashMap<>();
@@ -68,13 +75,19 @@ public final class Simulator {
     private final List<WorkloadControl> dueControls = new ArrayList<>();
 
     private int submittedCount;
+    private int finalCount;
     private int instantRoundCount;
     private long lastProgressAtMs;
 
-    private Simulator(Workload workload, Function<QueueView, Planner> createPlanner, Consumer<Transition> listener) {
+    private Simulator(
+            Workload workload,
+            Function<QueueView, Planner> createPlanner,
+            UnaryOperator<Planner> decorator,
+            Consumer<Transition> listener) {
         this.workload = workload;
         this.metrics = new MetricsCollector(workload);
-        this.planner = new AttributingPlanner(queue, createPlanner.apply(queue));
+        this.planner = decorator.apply(new ClusterPlanner(
+                cluster, view -> ClusterPlanner.createQueuePlanner(view, createPlanner.apply(view), List.of())));
         this.listener = listener;
     }
 
@@ -90,21 +103,42 @@ public final class Simulator {
      */
     public static Metrics runWorkload(
             Workload workload, Function<QueueView, Planner> createPlanner, Consumer<Transition> listener) {
-        return new Simulator(workload, createPlanner, listener).runToCompletion();
+        return new Simulator(workload, createPlanner, UnaryOperator.identity(), listener).runToCompletion();
+    }
+
+    /** Like {@link #runWorkload}, with {@code decorator} around the planner of all queues. */
+    public static Metrics runDecoratedPlanner(
+            Workload workload, Function<QueueView, Planner> createPlanner, UnaryOperator<Planner> decorator) {
+        return new Simulator(workload, createPlanner, decorator, transition -> {}).runToCompletion();
     }
 
     private Metrics runToCompletion() {
         int budget = workload.header().budget();
         long stallTimeoutMs = computeStallTimeoutMs();
         applyCommand(new Command.InitializeQueue(budget));
-        applyCommand(new Command.OpenSession(new SessionId(PRINCIPAL), PRINCIPAL, budget));
+        openSessions(budget);
+        applyCommand(new Control.SetQueue(
+                QueueName.DEFAULT,
+                QueueSettings.INITIAL
+                        .withMaxGroupSize(MAX_GROUP_SIZE)
+                        .withOverrides(new QueueOverrides(
+                                null, null, null, null, workload.header().passReuse())),
+                PRINCIPAL));
+        for (QueueName name : workload.listQueues()) {
+            if (!name.equals(QueueName.DEFAULT)) {
+                QueueSettings settings = machine.getView()
+                        .getSettings()
+                        .withMainline("", "branch-" + cluster.getQueues().size());
+                applyCommand(new Control.SetQueue(name, settings, PRINCIPAL));
+            }
+        }
         scheduleNextSubmission();
         workload.header()
                 .controls()
                 .forEach(control -> scheduleTaskAt(control.timeS(), () -> dueControls.add(control)));
         while (submittedCount < workload.changes().size()
                 || hasUndecidedChanges()
-                || !queue.getLedger().getChargedBuilds().isEmpty()) {
+                || cluster.getLedger().countChargedSlots() > 0) {
             long nowMs = loop.getNowMs();
             long nextMs = Math.min(loop.getNextTaskAtMs(), Math.max(nowMs + 1, planner.getNextRoundAtMs()));
             if (!hasUndecidedChanges()) {
@@ -118,16 +152,32 @@ public final class Simulator {
                 instantRoundCount = 0;
             }
             loop.advanceTime(nextMs - nowMs);
-            dueControls.forEach(control -> applyCommand(control.toCommand()));
+            dueControls.forEach(this::applyControl);
             dueControls.clear();
             runPlanningRounds();
         }
         return metrics.computeMetrics();
     }
 
+    private void openSessions(int budget) {
+        int workerSlots = Objects.requireNonNullElse(workload.header().workerSlots(), budget);
+        for (int firstSlot = 0; firstSlot < budget; firstSlot += workerSlots) {
+            String name = firstSlot == 0 ? PRINCIPAL : PRINCIPAL + "-" + firstSlot / workerSlots;
+            applyCommand(new Command.OpenSession(new SessionId(name), name, Math.min(workerSlots, budget - firstSlot)));
+        }
+    }
+
     private boolean hasUndecidedChanges() {
-        return !queue.getPendingChanges().isEmpty()
-                || !queue.getMainline().getHeldChanges().isEmpty();
+        return finalCount < submittedCount;
+    }
+
+    /** A control of a change addresses the queue of that change, and any other control every queue. */
+    private void applyControl(WorkloadControl control) {
+        for (QueueView queue : cluster.getQueues()) {
+            if (control.change() == null || queue.findUndecidedChange(new ChangeId(control.change())) != null) {
+                applyCommand(Command.InQueue.addressCommand(queue.getName(), control.toCommand()));
+            }
+        }
     }
 
     private void runPlanningRounds() {
@@ -156,7 +206,9 @@ public final class Simulator {
         simulations.put(spec.id(), simulation);
         Submission submission = new Submission(
                 spec, SimulationPayloads.toPayload(simulation), PRINCIPAL, String.valueOf(submittedCount++));
-        Rejection rejection = applyCommand(new Command.SubmitChange(submission)).rejection();
+        Rejection rejection = applyCommand(
+                        Command.InQueue.addressCommand(change.toQueueName(), new Command.SubmitChange(submission)))
+                .rejection();
         if (rejection != null) {
             throw new IllegalArgumentException("change " + spec.id() + " is invalid: " + rejection.message());
         }
@@ -171,8 +223,10 @@ public final class Simulator {
     }
 
     private void cancelIfPending(ChangeId id) {
-        if (queue.findUndecidedChange(id) != null) {
-            applyCommand(new Command.CancelChange(id, PRINCIPAL, false));
+        QueueView queue = cluster.findQueueOf(id);
+        if (queue != null) {
+            applyCommand(
+                    Command.InQueue.addressCommand(queue.getName(), new Command.CancelChange(id, PRINCIPAL, false)));
         }
     }
 
@@ -191,6 +245,7 @@ public final class Simulator {
                 ChangeOutcome outcome = resolved.outcome();
                 metrics.recordOutcome(
                         timeS, outcome.spec().id().value(), outcome.verdict().state());
+                finalCount++;
                 lastProgressAtMs = transition.timeMs();
             }
         }
@@ -201,7 +256,7 @@ public final class Simulator {
 
     private SimulatedBuild computeBuild(BuildId id) {
         BuildRequest request = machine.createBuildRequest(
-                Objects.requireNonNull(queue.getLedger().findChargedBuild(id)));
+                Objects.requireNonNull(cluster.getLedger().findRun(id)));
         return BuildModel.computeBuild(request, change -> Objects.requireNonNull(simulations.get(change.id())));
     }
 
@@ -219,7 +274,9 @@ public final class Simulator {
     }
 
     private QueueStalledException createStallException(String cause) {
-        Collection<PendingChange> pending = queue.getPendingAndHeldChanges();
+        List<PendingChange> pending = cluster.getQueues().stream()
+                .flatMap(queue -> queue.getPendingAndHeldChanges().stream())
+                .toList();
         return new QueueStalledException("the queue stalled at %d s with %d pending changes (oldest: %s): %s"
                 .formatted(
                         loop.getNowMs() / 1000,

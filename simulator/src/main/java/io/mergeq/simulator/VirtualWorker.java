@@ -1,14 +1,16 @@
 package io.mergeq.simulator;
 
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.FailedTest;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.worker.simulated.SimulatedBuild;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -32,6 +34,9 @@ final class VirtualWorker {
     void startBuild(BuildSpec spec) {
         SimulatedBuild build = computeBuild.apply(spec.id());
         activeBuilds.put(spec.id(), build);
+        for (SimulatedBuild.TimedFailure failure : build.failures()) {
+            loop.scheduleTask(failure.delay().toMillis(), () -> reportFailure(spec, failure.test()));
+        }
         // A minimum of 1 ms makes the clock advance, so that the stall timeout ends an endless sequence of builds.
         scheduleReport(spec, Math.max(1, build.duration().toMillis()));
     }
@@ -43,6 +48,12 @@ final class VirtualWorker {
                 Objects.requireNonNull(activeBuilds.get(spec.id()))
                         .cancelDelay()
                         .toMillis());
+    }
+
+    private void reportFailure(BuildSpec spec, FailedTest test) {
+        if (activeBuilds.containsKey(spec.id()) && !cancellingBuilds.contains(spec.id())) {
+            applyCommand.accept(new Command.ReportFailures(spec.id(), spec.session(), List.of(test)));
+        }
     }
 
     private void scheduleReport(BuildSpec spec, long delayMs) {

@@ -1,9 +1,9 @@
 package io.mergeq.worker;
 
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.SessionId;
 
 /** Receives what a worker really does, as evidence that is independent of the coordinators' log. */
 public interface ActivityRecorder {

@@ -1,7 +1,10 @@
 package io.mergeq.worker;
 
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.protocol.session.WorkerProblem;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -19,6 +22,11 @@ public interface BuildExecutor {
 
         /** Moves the time, on the event loop's clock, by which the build must stop even if the worker is paused. */
         void extendDeadline(long deadlineMs);
+
+        /** Returns the failures so far, within the limits of {@code TestResults}. A later call only appends to them. */
+        default List<FailedTest> listFailedTests() {
+            return List.of();
+        }
     }
 
     /**
@@ -29,4 +37,14 @@ public interface BuildExecutor {
      *     its slot
      */
     RunningBuild startBuild(BuildRequest request, long deadlineMs, Consumer<BuildReport> onStopped);
+
+    /** Returns the current problems, at most one of each kind. */
+    default List<WorkerProblem> listProblems() {
+        return List.of();
+    }
+
+    /** See {@link SessionLimits#unreachableRepositories}. */
+    default List<String> listUnreachableRepositories() {
+        return List.of();
+    }
 }

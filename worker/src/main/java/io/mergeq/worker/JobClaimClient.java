@@ -9,7 +9,7 @@ import io.mergeq.api.ErrorCode;
 import io.mergeq.config.Token;
 import io.mergeq.config.WorkerConfig;
 import io.mergeq.config.WorkerCredential;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.protocol.session.JobClaimProto;
 import io.mergeq.protocol.session.JobClaimServiceGrpc;
 import java.time.Duration;

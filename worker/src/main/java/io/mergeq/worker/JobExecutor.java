@@ -1,10 +1,12 @@
 package io.mergeq.worker;
 
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
 import io.mergeq.loop.EventLoop;
+import io.mergeq.protocol.session.WorkerProblem;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Passes the builds of a CI job, one at a time, to another executor, and reports when the job reaches a limit. */
@@ -46,9 +48,9 @@ final class JobExecutor implements BuildExecutor {
     public RunningBuild startBuild(BuildRequest request, long deadlineMs, Consumer<BuildReport> onStopped) {
         idleTimer.cancel();
         return delegate.startBuild(request, deadlineMs, report -> {
-            if (report.result() == BuildResult.PASSED) {
+            if (report.result() == BuildResult.PASSED || report.hasPassedCheck()) {
                 recoveryDeadlineMs = Long.MAX_VALUE;
-            } else if (request.kind() == BuildKind.MAINLINE_CHECK && report.result() != BuildResult.CANCELLED) {
+            } else if (hasCheck(request) && report.result() != BuildResult.CANCELLED) {
                 recoveryDeadlineMs = Math.min(recoveryDeadlineMs, loop.getNowMs() + idleTimeoutMs);
             }
             long remainingMs = Math.min(lastStartAtMs, recoveryDeadlineMs) - loop.getNowMs();
@@ -58,5 +60,20 @@ final class JobExecutor implements BuildExecutor {
             idleTimer = loop.scheduleTask(Math.max(0, Math.min(idleTimeoutMs, remainingMs)), onLimitReached);
             onStopped.accept(report);
         });
+    }
+
+    private static boolean hasCheck(BuildRequest request) {
+        return request.kind() == BuildKind.MAINLINE_CHECK
+                || !request.checkTargets().isEmpty();
+    }
+
+    @Override
+    public List<WorkerProblem> listProblems() {
+        return delegate.listProblems();
+    }
+
+    @Override
+    public List<String> listUnreachableRepositories() {
+        return delegate.listUnreachableRepositories();
     }
 }

@@ -3,7 +3,7 @@ package io.mergeq.worker;
 import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
 import io.mergeq.protocol.logs.BuildLogProto.LiveLogMessage;
 import io.mergeq.protocol.logs.BuildLogProto.LiveLogRequest;
 import io.mergeq.protocol.logs.LiveLogServiceGrpc;

@@ -1,9 +1,14 @@
 package io.mergeq.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.BuildTests;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildResult;
 import io.mergeq.protocol.logs.BuildLogProto;
 import io.mergeq.protocol.logs.LogChunk;
 import io.mergeq.protocol.logs.LogCompression;
@@ -24,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends each build log to every coordinator. A log counts as stored once a majority has it; until then, failed calls are
+ * Sends each build log, with its test reports, to every coordinator. A log counts as stored once a majority has it; until then, failed calls are
  * repeated. A log is dropped after the last attempt, or if too many bytes await their upload.
  */
 final class LogUploader implements BuildLogSink, Closeable {
@@ -52,17 +57,22 @@ final class LogUploader implements BuildLogSink, Closeable {
     }
 
     @Override
-    public CompletableFuture<Void> storeLog(BuildId build, BuildResult result, byte[] content) {
+    public CompletableFuture<Void> storeLog(BuildId build, BuildResult result, byte[] content, BuildTests tests) {
         LiveLog liveLog = Objects.requireNonNull(liveLogs.remove(build));
         liveLog.setFinalContent(content);
-        return uploadLog(build, result, content).thenRun(liveLog::closeStreams);
+        return uploadLog(build, result, content, tests).thenRun(liveLog::closeStreams);
     }
 
-    private CompletableFuture<Void> uploadLog(BuildId build, BuildResult result, byte[] content) {
+    private CompletableFuture<Void> uploadLog(BuildId build, BuildResult result, byte[] content, BuildTests tests) {
         BuildLogProto.StoreLogRequest request = BuildLogProto.StoreLogRequest.newBuilder()
                 .setBuildId(build.value())
                 .setBuildFailed(result == BuildResult.FAILED)
                 .setGzipContent(LogCompression.compressLog(content))
+                .setGzipTests(
+                        tests.equals(BuildTests.EMPTY)
+                                ? ByteString.EMPTY
+                                : LogCompression.compressLog(
+                                        ApiJson.formatJson(tests).getBytes(UTF_8)))
                 .build();
         if (!freeBytes.tryAcquire(request.getSerializedSize())) {
             LOGGER.warn("Dropping the log of build {}: pending uploads exceed {} bytes", build, MAX_PENDING_BYTES);

@@ -1,6 +1,6 @@
 package io.mergeq.worker;
 
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import java.util.HashSet;
 import java.util.Set;

@@ -1,8 +1,9 @@
 package io.mergeq.worker;
 
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.SessionLimits;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
@@ -20,6 +21,7 @@ final class Session {
 
     private final SessionId id;
     private final EventLoop loop;
+    private final BuildExecutor executor;
     private final ActivityRecorder recorder;
     private final Consumer<WorkerMessage> sender;
     private final Runnable onEnded;
@@ -34,11 +36,12 @@ final class Session {
     Session(WorkerEnvironment environment, Consumer<WorkerMessage> sender, Runnable onEnded) {
         this.id = environment.sessionIds().get();
         this.loop = environment.loop();
+        this.executor = environment.executor();
         this.recorder = environment.recorder();
         this.sender = sender;
         this.onEnded = onEnded;
         this.lease = new Lease(loop.getNowMs());
-        this.builds = new SessionBuilds(id, environment.executor(), recorder, this::handleReport);
+        this.builds = new SessionBuilds(id, executor, recorder, this::handleReport);
     }
 
     SessionId getId() {
@@ -54,7 +57,16 @@ final class Session {
         if (!ending) {
             builds.getUncommittedReports().forEach(sender);
             sender.accept(new WorkerMessage.Heartbeat(
-                    id, workerName, slotCount, !lease.wasGranted(), loop.getNowMs(), builds.getKnownBuilds(), labels));
+                    id,
+                    workerName,
+                    slotCount,
+                    !lease.wasGranted(),
+                    loop.getNowMs(),
+                    builds.getKnownBuilds(),
+                    labels,
+                    executor.listProblems(),
+                    new SessionLimits(false, executor.listUnreachableRepositories()),
+                    builds.collectFailures(loop.getNowMs())));
         }
     }
 

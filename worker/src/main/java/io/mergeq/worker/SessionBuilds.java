@@ -1,10 +1,10 @@
 package io.mergeq.worker;
 
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
 import java.util.Collection;
@@ -28,6 +28,7 @@ final class SessionBuilds {
     private final Map<BuildId, BuildExecutor.RunningBuild> runningBuilds = new LinkedHashMap<>();
     private final Map<BuildId, WorkerMessage.ReportBuild> uncommittedReports = new LinkedHashMap<>();
     private final Set<BuildId> cancellingBuilds = new HashSet<>();
+    private final UnconfirmedFailures failures = new UnconfirmedFailures();
     private final ReleasedBuildSet releasedBuilds = new ReleasedBuildSet();
 
     SessionBuilds(
@@ -60,6 +61,7 @@ final class SessionBuilds {
 
     void reconcileBuilds(CoordinatorMessage.GrantLease grant) {
         releasedBuilds.mergeGrant(grant);
+        failures.confirmHeartbeat(grant.heartbeatSentAtMs());
         uncommittedReports.keySet().removeIf(releasedBuilds::containsBuild);
         // Only a session that was opened again after a recovery can run builds that hold no slot.
         List.copyOf(runningBuilds.keySet()).stream()
@@ -88,6 +90,12 @@ final class SessionBuilds {
                 .toList();
     }
 
+    /** Returns the failures for the heartbeat that is sent at {@code nowMs}. */
+    List<WorkerMessage.RunFailures> collectFailures(long nowMs) {
+        runningBuilds.forEach((id, build) -> failures.updateBuild(id, build.listFailedTests(), nowMs));
+        return failures.listFailures();
+    }
+
     Collection<WorkerMessage.ReportBuild> getUncommittedReports() {
         return uncommittedReports.values();
     }
@@ -101,6 +109,7 @@ final class SessionBuilds {
     private void handleStop(BuildId id, BuildReport report) {
         runningBuilds.remove(id);
         cancellingBuilds.remove(id);
+        failures.removeBuild(id);
         recorder.recordBuildStop(session, id, report);
         reportBuild(id, report);
     }

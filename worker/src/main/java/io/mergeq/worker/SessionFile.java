@@ -1,7 +1,7 @@
 package io.mergeq.worker;
 
 import io.mergeq.config.WorkerCredential;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.SessionId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,10 +4,12 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.mergeq.api.mapping.SimulationPayloads;
 import io.mergeq.api.simulation.SimulationSpec;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.Payload;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.TestResults;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.worker.simulated.BuildModel;
 import io.mergeq.worker.simulated.SimulatedBuild;
@@ -66,6 +68,8 @@ public final class SimulatedExecutor implements BuildExecutor {
     private final class TimedBuild implements RunningBuild {
         private final long cancelDelayMs;
         private final Consumer<BuildReport> onStopped;
+        private final long startedAtMs = loop.getNowMs();
+        private final List<SimulatedBuild.TimedFailure> failures;
         private long deadlineMs;
         private long stopAtMs = Long.MAX_VALUE;
         private EventLoop.Timer timer = () -> {};
@@ -74,6 +78,7 @@ public final class SimulatedExecutor implements BuildExecutor {
             this.cancelDelayMs = model.cancelDelay().toMillis();
             this.deadlineMs = deadlineMs;
             this.onStopped = onStopped;
+            this.failures = model.failures();
             scheduleStop(model.duration().toMillis(), model.report());
         }
 
@@ -90,6 +95,17 @@ public final class SimulatedExecutor implements BuildExecutor {
         @Override
         public void extendDeadline(long deadlineMs) {
             this.deadlineMs = deadlineMs;
+        }
+
+        @Override
+        public List<FailedTest> listFailedTests() {
+            long elapsedMs = loop.getNowMs() - startedAtMs;
+            return failures.isEmpty()
+                    ? List.of()
+                    : TestResults.limitFailedTests(failures.stream()
+                            .takeWhile(failure -> failure.delay().toMillis() <= elapsedMs)
+                            .map(SimulatedBuild.TimedFailure::test)
+                            .toList());
         }
 
         /** Replaces the report, and stops the build after {@code delayMs} unless it stops sooner anyway. */

@@ -1,6 +1,6 @@
 package io.mergeq.worker;
 
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
 import java.util.LinkedHashSet;

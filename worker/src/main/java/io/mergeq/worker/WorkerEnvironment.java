@@ -1,6 +1,6 @@
 package io.mergeq.worker;
 
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.loop.EventLoop;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;

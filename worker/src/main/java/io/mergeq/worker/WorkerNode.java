@@ -1,14 +1,16 @@
 package io.mergeq.worker;
 
 import com.google.common.io.Closer;
+import io.grpc.ManagedChannel;
 import io.mergeq.config.WorkerConfig;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.loop.ThreadEventLoop;
 import io.mergeq.worker.command.CommandBuildExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Clock;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -51,10 +53,16 @@ public final class WorkerNode implements AutoCloseable {
         if (config.build().isEmpty()) {
             return new SimulatedExecutor(loop);
         }
-        LogUploader uploader =
-                executorResources.register(new LogUploader(GrpcCoordinatorTransport.createChannels(config)));
-        return executorResources.register(
-                new CommandBuildExecutor(loop, config.build().get(), config.dataDirectory(), config.slots(), uploader));
+        List<ManagedChannel> channels = GrpcCoordinatorTransport.createChannels(config);
+        LogUploader uploader = executorResources.register(new LogUploader(channels));
+        return executorResources.register(new CommandBuildExecutor(
+                loop,
+                config.build().get(),
+                config.dataDirectory(),
+                config.slots(),
+                uploader,
+                repository -> new SubmoduleClient(channels, repository),
+                !config.hasOnlyLocalCoordinators()));
     }
 
     /**

@@ -2,10 +2,10 @@ package io.mergeq.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.loop.VirtualEventLoop;
 import java.io.IOException;
 import java.nio.file.Files;

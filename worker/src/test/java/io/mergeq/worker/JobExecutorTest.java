@@ -2,11 +2,11 @@ package io.mergeq.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
 import io.mergeq.loop.VirtualEventLoop;
 import java.time.Duration;
 import java.util.List;

@@ -3,12 +3,12 @@ package io.mergeq.worker;
 import io.mergeq.api.mapping.SimulationPayloads;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.config.Labels;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Payload;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.loop.VirtualEventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
@@ -85,7 +85,11 @@ final class WorkerFixture implements CoordinatorTransport {
     }
 
     static BuildRequest createRequest(BuildId id, double durationS) {
-        Payload payload = SimulationPayloads.toPayload(SimulationSpec.of(durationS, 0, List.of()));
+        return createRequest(id, SimulationSpec.of(durationS, 0, List.of()));
+    }
+
+    static BuildRequest createRequest(BuildId id, SimulationSpec spec) {
+        Payload payload = SimulationPayloads.toPayload(spec);
         return new BuildRequest(
                 id,
                 BuildKind.SPECULATIVE,

@@ -4,13 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
+import com.google.common.collect.Iterables;
+import io.mergeq.api.simulation.Defect;
+import io.mergeq.api.simulation.SimulatedFarm;
+import io.mergeq.api.simulation.SimulationEnvironment;
+import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.loop.VirtualEventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
+import io.mergeq.protocol.session.WorkerMessageCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -185,6 +192,40 @@ class WorkerTest {
         assertThat(fixture.connectedIndexes).hasSize(1);
         fixture.loop.advanceTime(3_000);
         assertThat(fixture.connectedIndexes).containsExactlyInAnyOrder(0, 1, 2);
+    }
+
+    @Test
+    void heartbeatsRepeatAFailureUntilOneIsAnswered() {
+        SimulatedFarm farm = new SimulatedFarm(1, 0, List.of(), null, null, /* testReports= */ true);
+        SimulationSpec spec = SimulationSpec.of(10, 0, List.of(new Defect("t1", null, null, 0.12)))
+                .withEnvironment(new SimulationEnvironment(0, null, 0, 1, List.of(), farm));
+        deliverGrant(0, BUILD);
+        fixture.deliverMessage(new CoordinatorMessage.StartBuild(SESSION, WorkerFixture.createRequest(BUILD, spec)));
+        fixture.loop.advanceTime(1_000);
+        assertThat(getLastHeartbeat().failures()).isEmpty();
+        long earlierHeartbeatMs = getLastHeartbeat().sentAtMs();
+
+        fixture.loop.advanceTime(700);
+        deliverGrant(earlierHeartbeatMs, BUILD);
+        fixture.loop.advanceTime(1_000);
+
+        WorkerMessage.Heartbeat heartbeat = getLastHeartbeat();
+        assertThat(heartbeat.failures())
+                .extracting(WorkerMessage.RunFailures::build)
+                .containsExactly(BUILD);
+        assertThat(heartbeat.failures().get(0).tests())
+                .extracting(FailedTest::target)
+                .containsExactly("t1");
+        assertThat(WorkerMessageCodec.decodeMessage(WorkerMessageCodec.encodeMessage(heartbeat)))
+                .isEqualTo(heartbeat);
+        deliverGrant(heartbeat.sentAtMs(), BUILD);
+        fixture.loop.advanceTime(1_000);
+        assertThat(getLastHeartbeat().failures()).isEmpty();
+        assertThat(getReportedResults()).isEmpty();
+    }
+
+    private WorkerMessage.Heartbeat getLastHeartbeat() {
+        return Iterables.getLast(fixture.getMessages(WorkerMessage.Heartbeat.class));
     }
 
     private void deliverGrant(long heartbeatSentAtMs, BuildId... runningBuilds) {

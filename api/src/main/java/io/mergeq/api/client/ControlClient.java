@@ -2,12 +2,18 @@ package io.mergeq.api.client;
 
 import io.mergeq.api.ControlEndpoint;
 import io.mergeq.api.ControlEndpoint.BudgetRequest;
+import io.mergeq.api.ControlEndpoint.EndQuarantineRequest;
 import io.mergeq.api.ControlEndpoint.PauseRequest;
+import io.mergeq.api.ControlEndpoint.QuarantineRequest;
+import io.mergeq.api.ControlEndpoint.RollbackRequest;
 import io.mergeq.api.ControlEndpoint.UrgencyRequest;
 import io.mergeq.api.ControlPage;
+import io.mergeq.api.MainlineStatus;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.TextChecks;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +45,19 @@ public final class ControlClient {
         return applyControl(ControlEndpoint.BUDGET, "", new BudgetRequest(budget));
     }
 
+    public QueueSummary resolveRollback(
+            String remoteCommit, @Nullable String mainlineCommit, MainlineStatus.RollbackAction action) {
+        return applyControl(ControlEndpoint.ROLLBACK, "", new RollbackRequest(remoteCommit, action, mainlineCommit));
+    }
+
+    public QueueSummary quarantineTest(String test, long untilMs, @Nullable String reason) {
+        return applyControl(ControlEndpoint.QUARANTINE, "", new QuarantineRequest(test, untilMs, reason));
+    }
+
+    public QueueSummary endQuarantine(String test) {
+        return applyControl(ControlEndpoint.END_QUARANTINE, "", new EndQuarantineRequest(test));
+    }
+
     public QueueSummary setWorkerDrained(String name, boolean drained) {
         TextChecks.checkId("name", name);
         return applyControl(drained ? ControlEndpoint.DRAIN : ControlEndpoint.UNDRAIN, name, Map.of());
@@ -46,13 +65,17 @@ public final class ControlClient {
 
     public QueueSummary setChangeUrgent(String id, boolean urgent) {
         TextChecks.checkId("id", id);
-        return applyControl(ControlEndpoint.URGENCY, id, new UrgencyRequest(urgent));
+        // The user may be unable to read the control version from another queue.
+        String queue = Objects.requireNonNullElse(client.getChange(id).queue(), QueueNames.DEFAULT);
+        return client.forQueue(queue)
+                .getControls()
+                .applyControl(ControlEndpoint.URGENCY, id, new UrgencyRequest(urgent));
     }
 
     /** Returns the uses of controls, newest first. */
     public ControlPage listControls(@Nullable Long cursor, int limit) {
         return transport.sendRequest(
-                ApiRequest.createGet("/v1/controls")
+                client.addQueue(ApiRequest.createGet("/v1/controls"))
                         .withParameter("cursor", cursor)
                         .withParameter("limit", limit),
                 ControlPage.class);
@@ -61,8 +84,11 @@ public final class ControlClient {
     /** Applies any control. {@code subject} is the value of the path parameter, if {@code endpoint} has one. */
     public QueueSummary applyControl(ControlEndpoint endpoint, String subject, Object body) {
         String path = endpoint.path.replaceFirst("\\{\\w+}", ApiRequest.encodeComponent(subject));
+        ApiRequest request = ApiRequest.createPost(path, body);
         long version = client.getQueueSummary().controlVersion();
         return transport.sendRequest(
-                ApiRequest.createPost(path, body).withParameter("control_version", version), QueueSummary.class);
+                (endpoint.hasQueueParameter() ? client.addQueue(request) : request)
+                        .withParameter("control_version", version),
+                QueueSummary.class);
     }
 }

@@ -6,23 +6,33 @@ import io.mergeq.api.BatchSubmitRequest;
 import io.mergeq.api.BatchSubmitResponse;
 import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.BuildLog;
+import io.mergeq.api.BuildTests;
+import io.mergeq.api.CancellationRequest;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.ChangeFilter;
 import io.mergeq.api.ChangePage;
+import io.mergeq.api.CiReleaseRequest;
+import io.mergeq.api.CiRunList;
+import io.mergeq.api.CiTrial;
 import io.mergeq.api.ClusterStatus;
+import io.mergeq.api.ConfirmationRequest;
 import io.mergeq.api.CoordinatorList;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.EventPage;
 import io.mergeq.api.NodeStatus;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueSummary;
+import io.mergeq.api.RequiredCiChecks;
 import io.mergeq.api.SessionToken;
 import io.mergeq.api.ShadowReport;
 import io.mergeq.api.SignInCode;
 import io.mergeq.api.SignInMethods;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
+import io.mergeq.api.TestStatistics;
+import io.mergeq.api.TestUploadResult;
 import io.mergeq.api.TextChecks;
 import io.mergeq.config.ClientConfig;
 import java.io.IOException;
@@ -47,6 +57,7 @@ public final class QueueClient {
 
     private final HttpTransport http;
     private final FailoverTransport transport;
+    private final String queue;
 
     public QueueClient(ClientConfig config) {
         this(config, DEFAULT_RETRY_TIMEOUT);
@@ -57,6 +68,22 @@ public final class QueueClient {
         http = HttpTransport.create(config);
         int firstIndex = ThreadLocalRandom.current().nextInt(config.urls().size());
         transport = new FailoverTransport(config.urls(), firstIndex, http, retryTimeout);
+        queue = QueueNames.DEFAULT;
+    }
+
+    private QueueClient(QueueClient source, String queue) {
+        this.http = source.http;
+        this.transport = source.transport;
+        this.queue = queue;
+    }
+
+    /** Returns a client whose requests address {@code name}, which can also be {@link QueueNames#ALL}. Those that name a change or a build ignore it. */
+    public QueueClient forQueue(String name) {
+        return new QueueClient(this, name);
+    }
+
+    public QueueSettingsClient getQueues() {
+        return new QueueSettingsClient(this, transport);
     }
 
     /** Creates a client that sends every request to the coordinator at {@code url}. */
@@ -74,13 +101,13 @@ public final class QueueClient {
 
     /** Returns once a quorum has the change on disk. */
     public SubmitResponse submitChange(SubmitRequest request) {
-        return transport.sendRequest(ApiRequest.createPost("/v1/changes", request), SubmitResponse.class);
+        return transport.sendRequest(addQueue(ApiRequest.createPost("/v1/changes", request)), SubmitResponse.class);
     }
 
     /** Submits {@code requests} in one commit, so that they enter the queue in order. Each has its own result. */
     public BatchSubmitResponse submitChanges(List<SubmitRequest> requests) {
         return transport.sendRequest(
-                ApiRequest.createPost("/v1/change-batches", new BatchSubmitRequest(requests)),
+                addQueue(ApiRequest.createPost("/v1/change-batches", new BatchSubmitRequest(requests))),
                 BatchSubmitResponse.class);
     }
 
@@ -88,7 +115,7 @@ public final class QueueClient {
     public SubmitResponse submitBranch(BranchSubmitRequest branch) {
         ApiRequest request = new ApiRequest(
                 "POST", "/v1/branch-submissions", branch, Duration.ofMillis(ApiLimits.BRANCH_SUBMISSION_WAIT_MS));
-        return transport.sendRequest(request, SubmitResponse.class);
+        return transport.sendRequest(addQueue(request), SubmitResponse.class);
     }
 
     public ChangeDetail getChange(String id) {
@@ -109,7 +136,7 @@ public final class QueueClient {
     /** Returns the pending changes in queue order, followed by the final ones, newest first. */
     public ChangePage listChanges(ChangeFilter filter, @Nullable String cursor, int limit) {
         return transport.sendRequest(
-                ApiRequest.createGet("/v1/changes")
+                addQueue(ApiRequest.createGet("/v1/changes"))
                         .withParameter("state", filter.state())
                         .withParameter("author", filter.author())
                         .withParameter("target", filter.target())
@@ -118,10 +145,44 @@ public final class QueueClient {
                 ChangePage.class);
     }
 
+    /** Confirms changes that a restore or a recovery has held. It also succeeds for a change that needs no confirmation. */
+    public ConfirmationRequest.Response confirmChanges(ConfirmationRequest request) {
+        return transport.sendRequest(
+                addQueue(ApiRequest.createPost("/v1/change-confirmations", request)),
+                ConfirmationRequest.Response.class);
+    }
+
+    /** Builds the mainline on the team's CI. A repeated attempt can start a further run. */
+    public CiTrial startCiTrial(CiTrial.Request request) {
+        return transport.sendRequest(addQueue(ApiRequest.createPost("/v1/ci-trials", request)), CiTrial.class);
+    }
+
+    /** Records the checks of this queue's repository. */
+    public void recordCiChecks(RequiredCiChecks checks) {
+        transport.sendRequest(addQueue(ApiRequest.createPost("/v1/ci-checks", checks)), RequiredCiChecks.class);
+    }
+
+    public CiRunList listCiRuns() {
+        return transport.sendRequest(addQueue(ApiRequest.createGet("/v1/ci-runs")), CiRunList.class);
+    }
+
+    /** Releases the slots of runs on the team's CI, and returns those of {@code runIds} that still held one. */
+    public CiRunList releaseCiRuns(List<String> runIds) {
+        return transport.sendRequest(
+                addQueue(ApiRequest.createPost("/v1/ci-run-releases", new CiReleaseRequest(runIds))), CiRunList.class);
+    }
+
     /** Cancels a pending change. It also succeeds for a change that is already cancelled. */
     public ChangeDetail cancelChange(String id) {
         return transport.sendRequest(
                 ApiRequest.createPost(getChangePath(id) + "/cancel", Map.of()), ChangeDetail.class);
+    }
+
+    /** Cancels changes in order. Each has its own result. */
+    public CancellationRequest.Response cancelChanges(List<String> ids) {
+        return transport.sendRequest(
+                ApiRequest.createPost("/v1/change-cancellations", new CancellationRequest(ids)),
+                CancellationRequest.Response.class);
     }
 
     public BuildLog getBuildLog(String build) {
@@ -131,9 +192,17 @@ public final class QueueClient {
     /** Returns the log from {@code offset} on, which is the {@link BuildLog#nextOffset} of an earlier call. */
     public BuildLog getBuildLog(String build, long offset) {
         return transport.sendRequest(
-                ApiRequest.createGet("/v1/builds/b" + BuildLog.parseBuildId("build", build) + "/log")
-                        .withParameter("offset", offset),
-                BuildLog.class);
+                ApiRequest.createGet(getBuildPath(build) + "/log").withParameter("offset", offset), BuildLog.class);
+    }
+
+    public BuildTests getBuildTests(String build) {
+        return transport.sendRequest(ApiRequest.createGet(getBuildPath(build) + "/tests"), BuildTests.class);
+    }
+
+    /** Adds {@code tests} to an unfinished run on the team's CI. */
+    public TestUploadResult uploadTests(String run, BuildTests tests) {
+        return transport.sendRequest(
+                ApiRequest.createPost(getBuildPath(run) + "/tests", tests), TestUploadResult.class);
     }
 
     public QueueStatistics getStatistics() {
@@ -143,24 +212,28 @@ public final class QueueClient {
     /** Covers the changes that became final from {@code sinceMs} until {@code untilMs}, or the latest ones if both are null. */
     public QueueStatistics getStatistics(@Nullable Long sinceMs, @Nullable Long untilMs) {
         return transport.sendRequest(
-                ApiRequest.createGet("/v1/statistics")
+                addQueue(ApiRequest.createGet("/v1/statistics"))
                         .withParameter("since_ms", sinceMs)
                         .withParameter("until_ms", untilMs),
                 QueueStatistics.class);
     }
 
+    public TestStatistics getTestStatistics() {
+        return transport.sendRequest(addQueue(ApiRequest.createGet("/v1/tests")), TestStatistics.class);
+    }
+
     public ShadowReport getShadowReport() {
-        return transport.sendRequest(ApiRequest.createGet("/v1/shadow-report"), ShadowReport.class);
+        return transport.sendRequest(addQueue(ApiRequest.createGet("/v1/shadow-report")), ShadowReport.class);
     }
 
     public QueueSummary getQueueSummary() {
-        return transport.sendRequest(ApiRequest.createGet("/v1/queue"), QueueSummary.class);
+        return transport.sendRequest(addQueue(ApiRequest.createGet("/v1/queue")), QueueSummary.class);
     }
 
     /** Returns the events after {@code cursor}. If there are none, it waits up to {@code wait} for one. */
     public EventPage getEvents(long cursor, int limit, Duration wait) {
         return transport.sendRequest(
-                ApiRequest.createGet("/v1/events")
+                addQueue(ApiRequest.createGet("/v1/events"))
                         .withParameter("cursor", cursor)
                         .withParameter("limit", limit)
                         .withServerWait(wait),
@@ -216,6 +289,15 @@ public final class QueueClient {
                     ErrorCode.MEMBERSHIP_REFUSED,
                     "coordinators " + runningNames + " are running; repair their links, or switch them off");
         }
+    }
+
+    /** Omits the default queue, so that a coordinator of a release without queues accepts the request. */
+    ApiRequest addQueue(ApiRequest request) {
+        return request.withParameter("queue", queue.equals(QueueNames.DEFAULT) ? null : queue);
+    }
+
+    private static String getBuildPath(String build) {
+        return "/v1/builds/b" + BuildLog.parseBuildId("build", build);
     }
 
     static String getChangePath(String id) {

@@ -11,17 +11,19 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.simulation.FieldChecks;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * One line of the event log. Its JSON form is flat: {@code time_s}, {@code type} and the fields of the event.
+ * One line of the event log. Its JSON form is flat: {@code time_s}, {@code type}, the fields of the event, and {@code queue}.
  *
  * @param timeS seconds of workload time, or of the queue's clock in a cluster's own log
+ * @param queue the event's queue. The JSON form omits the default queue, which the cluster's own events also have
  */
-public record LogEntry(double timeS, LogEvent event) {
+public record LogEntry(double timeS, String queue, LogEvent event) {
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -37,10 +39,16 @@ public record LogEntry(double timeS, LogEvent event) {
             "conflicts_with",
             "conflict_candidates",
             "hinted_changes",
+            "members",
             "assumes_landed",
             "assumes_not_landed",
             "changes",
             "landed_changes");
+
+    /** Creates an entry of the default queue. */
+    public LogEntry(double timeS, LogEvent event) {
+        this(timeS, QueueNames.DEFAULT, event);
+    }
 
     static LogEvent mapChangeIds(LogEvent event, UnaryOperator<String> mapper) {
         ObjectNode json = MAPPER.valueToTree(event);
@@ -62,13 +70,17 @@ public record LogEntry(double timeS, LogEvent event) {
             throw new IllegalArgumentException("time_s must be a number");
         }
         FieldChecks.requireText("type", json.path("type").textValue());
-        return new LogEntry(json.path("time_s").doubleValue(), MAPPER.treeToValue(json, LogEvent.class));
+        return new LogEntry(
+                json.path("time_s").doubleValue(),
+                json.path("queue").asText(QueueNames.DEFAULT),
+                MAPPER.treeToValue(json, LogEvent.class));
     }
 
     @JsonValue
     public ObjectNode toJson() {
         ObjectNode json = MAPPER.createObjectNode();
         json.set("time_s", DecimalNode.valueOf(BigDecimal.valueOf(Math.round(timeS * 1000), 3)));
-        return json.setAll(MAPPER.<ObjectNode>valueToTree(event));
+        json.setAll(MAPPER.<ObjectNode>valueToTree(event));
+        return queue.equals(QueueNames.DEFAULT) ? json : json.put("queue", queue);
     }
 }

@@ -5,6 +5,8 @@ import static io.mergeq.api.simulation.FieldChecks.requirePresent;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.mergeq.api.PassReuseMode;
+import io.mergeq.api.ReusedPass;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +34,19 @@ public sealed interface LogEvent {
             @Nullable String author,
             @Nullable List<String> targets,
             @Nullable String parent,
-            @Nullable String submitter)
+            @Nullable String submitter,
+            @Nullable String priority)
             implements LogEvent, ChangeEvent {
+        /** Creates the event of a change of normal priority, which has no {@code priority}. */
+        public ChangeAccepted(
+                String change,
+                @Nullable String author,
+                @Nullable List<String> targets,
+                @Nullable String parent,
+                @Nullable String submitter) {
+            this(change, author, targets, parent, submitter, null);
+        }
+
         public ChangeAccepted {
             requirePresent("change", change);
         }
@@ -71,6 +84,13 @@ public sealed interface LogEvent {
         }
     }
 
+    /** Every change that is pending now is held until a {@link ChangesConfirmed} names it. */
+    @JsonTypeName("confirmation_required")
+    record ConfirmationRequired(String actor) implements LogEvent {}
+
+    @JsonTypeName("changes_confirmed")
+    record ChangesConfirmed(List<String> changes, String actor) implements LogEvent {}
+
     @JsonTypeName("urgency_changed")
     record UrgencyChanged(String change, boolean urgent, String actor) implements LogEvent, ChangeEvent {}
 
@@ -91,9 +111,12 @@ public sealed interface LogEvent {
             List<String> assumesNotLanded,
             @Nullable String session,
             @Nullable String worker,
-            @Nullable List<String> targets)
+            @Nullable List<String> targets,
+            @Nullable List<String> members,
+            @Nullable List<String> reusedTargets,
+            @Nullable List<ReusedPass> reusedPasses)
             implements LogEvent, BuildEvent {
-        /** Creates the event of a build of a change. Only a check of the mainline lists its {@code targets}. */
+        /** Creates the event of a build of one change. Only a check of the mainline lists {@code targets}, and only a group {@code members}. */
         public BuildFunded(
                 String build,
                 String head,
@@ -102,7 +125,21 @@ public sealed interface LogEvent {
                 List<String> assumesNotLanded,
                 @Nullable String session,
                 @Nullable String worker) {
-            this(build, head, kind, assumesLanded, assumesNotLanded, session, worker, null);
+            this(build, head, kind, assumesLanded, assumesNotLanded, session, worker, null, null);
+        }
+
+        /** Creates the event of a build that skips no target. */
+        public BuildFunded(
+                String build,
+                String head,
+                String kind,
+                List<String> assumesLanded,
+                List<String> assumesNotLanded,
+                @Nullable String session,
+                @Nullable String worker,
+                @Nullable List<String> targets,
+                @Nullable List<String> members) {
+            this(build, head, kind, assumesLanded, assumesNotLanded, session, worker, targets, members, null, null);
         }
 
         public BuildFunded {
@@ -122,6 +159,20 @@ public sealed interface LogEvent {
         }
     }
 
+    /** A running build has reported a failure. {@code target} is empty if the report names none. */
+    @JsonTypeName("target_failed")
+    record TargetFailed(
+            String build,
+            @Nullable String head,
+            String target,
+            @Nullable List<String> tests) implements LogEvent, BuildEvent {
+        public TargetFailed {
+            requirePresent("build", build);
+            requirePresent("target", target);
+        }
+    }
+
+    /** {@code passedTargets} are those that a later build may skip. A build with jobs has them in {@link JobFinished}. */
     @JsonTypeName("build_finished")
     record BuildFinished(
             String build,
@@ -129,7 +180,8 @@ public sealed interface LogEvent {
             String result,
             @Nullable List<String> failedTargets,
             @Nullable List<String> hintedChanges,
-            @Nullable String message)
+            @Nullable String message,
+            @Nullable List<String> passedTargets)
             implements LogEvent, BuildEvent {
         public BuildFinished {
             requirePresent("build", build);
@@ -144,7 +196,13 @@ public sealed interface LogEvent {
             requirePresent("jobs", jobs);
         }
 
-        public record Job(String name, String command, List<String> labels, List<String> targets) {
+        /** Only a job of the team's CI has {@code checks}. */
+        public record Job(
+                String name,
+                String command,
+                List<String> labels,
+                List<String> targets,
+                @Nullable List<String> checks) {
             public Job {
                 requirePresent("name", name);
                 requirePresent("labels", labels);
@@ -164,6 +222,15 @@ public sealed interface LogEvent {
         }
     }
 
+    /** {@code branch} was found on the team's CI after a restore. It holds a slot as {@code run}, also beyond the budget, until it ends. */
+    @JsonTypeName("run_adopted")
+    record RunAdopted(String run, String branch) implements LogEvent {
+        public RunAdopted {
+            requirePresent("run", run);
+            requirePresent("branch", branch);
+        }
+    }
+
     @JsonTypeName("job_cancel_requested")
     record JobCancelRequested(String run, String job, String build, String head, String reason)
             implements LogEvent, BuildEvent {
@@ -173,8 +240,13 @@ public sealed interface LogEvent {
     }
 
     @JsonTypeName("job_finished")
-    record JobFinished(String run, String job, String build, String head, String result)
-            implements LogEvent, BuildEvent {
+    record JobFinished(
+            String run,
+            String job,
+            String build,
+            String head,
+            String result,
+            @Nullable List<String> passedTargets) implements LogEvent, BuildEvent {
         public JobFinished {
             requirePresent("run", run);
             requirePresent("result", result);
@@ -203,6 +275,31 @@ public sealed interface LogEvent {
 
     @JsonTypeName("landing_resumed")
     record LandingResumed(String actor) implements LogEvent {}
+
+    @JsonTypeName("rollback_decided")
+    record RollbackDecided(String remoteCommit, String action, String actor) implements LogEvent {}
+
+    /** {@code maxSlots} is absent if the queue has no limit. */
+    @JsonTypeName("queue_set")
+    record QueueSet(
+            String name,
+            String repository,
+            String branch,
+            int weight,
+            @Nullable Integer maxSlots,
+            int maxGroupSize,
+            @Nullable PassReuseMode passReuse,
+            String actor)
+            implements LogEvent {}
+
+    @JsonTypeName("queue_removed")
+    record QueueRemoved(String name, String actor) implements LogEvent {}
+
+    @JsonTypeName("test_quarantined")
+    record TestQuarantined(String test, long untilMs, String reason, String actor) implements LogEvent {}
+
+    @JsonTypeName("test_quarantine_ended")
+    record TestQuarantineEnded(String test, String actor) implements LogEvent {}
 
     @JsonTypeName("worker_drain_changed")
     record WorkerDrainChanged(String worker, boolean drained, String actor) implements LogEvent {}
@@ -236,6 +333,13 @@ public sealed interface LogEvent {
         }
     }
 
+    @JsonTypeName("change_separated")
+    record ChangeSeparated(String change, String reason) implements LogEvent, ChangeEvent {
+        public ChangeSeparated {
+            requirePresent("change", change);
+        }
+    }
+
     @JsonTypeName("change_held")
     record ChangeHeld(String change, String reason) implements LogEvent, ChangeEvent {
         public ChangeHeld {
@@ -259,6 +363,16 @@ public sealed interface LogEvent {
 
     @JsonTypeName("failure_deferred")
     record FailureDeferred(String change) implements LogEvent, ChangeEvent {}
+
+    /** The evidence for the {@code change_failed} event that follows: failed or lost {@code builds}, and passed {@code checks}. */
+    @JsonTypeName("failure_confirmed")
+    record FailureConfirmed(String change, List<String> builds, List<String> checks) implements LogEvent, ChangeEvent {
+        public FailureConfirmed {
+            requirePresent("change", change);
+            builds = List.copyOf(requirePresent("builds", builds));
+            checks = List.copyOf(requirePresent("checks", checks));
+        }
+    }
 
     @JsonTypeName("failures_discarded")
     record FailuresDiscarded(String change, List<String> builds) implements LogEvent, ChangeEvent {

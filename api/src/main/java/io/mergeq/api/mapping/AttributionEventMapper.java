@@ -3,7 +3,8 @@ package io.mergeq.api.mapping;
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.AttributionEventVisitor;
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +31,14 @@ final class AttributionEventMapper implements AttributionEventVisitor {
     }
 
     @Override
+    public void visit(AttributionEvent.FailureConfirmed event) {
+        result = new LogEvent.FailureConfirmed(
+                event.change().value(), formatIds(event.builds()), formatIds(event.checks()));
+    }
+
+    @Override
     public void visit(AttributionEvent.FailuresDiscarded event) {
-        result = new LogEvent.FailuresDiscarded(
-                event.change().value(),
-                event.builds().stream().map(BuildId::toString).toList());
+        result = new LogEvent.FailuresDiscarded(event.change().value(), formatIds(event.builds()));
     }
 
     @Override
@@ -55,5 +60,9 @@ final class AttributionEventMapper implements AttributionEventVisitor {
     @Override
     public void visit(AttributionEvent.OutageEnded event) {
         result = new LogEvent.OutageEnded();
+    }
+
+    private static List<String> formatIds(List<BuildId> builds) {
+        return builds.stream().map(BuildId::toString).toList();
     }
 }

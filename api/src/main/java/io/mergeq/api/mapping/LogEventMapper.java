@@ -8,16 +8,21 @@ import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.event.QueueEventVisitor;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.SequenceIndex;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.Priority;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.QueueSettings;
+import io.mergeq.core.model.RunRecord;
+import io.mergeq.core.model.RunSpec;
+import io.mergeq.core.model.SequenceIndex;
+import io.mergeq.core.model.TestResults;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.model.WorkerSession;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -32,10 +37,10 @@ public final class LogEventMapper implements QueueEventVisitor, Control.Visitor<
         this.index = index;
     }
 
-    public static LogEntry toLogEntry(long timeMs, QueueEvent event, SequenceIndex index) {
+    public static LogEntry toLogEntry(long timeMs, QueueName queue, QueueEvent event, SequenceIndex index) {
         LogEventMapper mapper = new LogEventMapper(index);
         event.accept(mapper);
-        return new LogEntry(timeMs / 1000.0, Objects.requireNonNull(mapper.result));
+        return new LogEntry(timeMs / 1000.0, queue.value(), Objects.requireNonNull(mapper.result));
     }
 
     @Override
@@ -49,7 +54,12 @@ public final class LogEventMapper implements QueueEventVisitor, Control.Visitor<
                 mapAll(build.assumesNotLanded().listIds(index), ChangeId::value),
                 build.session().value(),
                 build.workerName(),
-                funded.checkTargets().isEmpty() ? null : funded.checkTargets());
+                funded.checkTargets().isEmpty() ? null : funded.checkTargets(),
+                build.members().isEmpty()
+                        ? null
+                        : mapAll(build.members(), member -> member.change().value()),
+                build.skipsTargets() ? build.listReusedTargets() : null,
+                PassMapper.toReusedPasses(build));
     }
 
     @Override
@@ -57,6 +67,13 @@ public final class LogEventMapper implements QueueEventVisitor, Control.Visitor<
         BuildSpec build = request.build();
         result = new LogEvent.BuildCancelRequested(
                 build.id().toString(), build.head().value(), ApiJson.formatEnum(request.reason()));
+    }
+
+    @Override
+    public void visit(QueueEvent.TargetFailed failed) {
+        BuildSpec build = failed.build();
+        result =
+                new LogEvent.TargetFailed(build.id().toString(), build.head().value(), failed.target(), failed.tests());
     }
 
     @Override
@@ -69,33 +86,52 @@ public final class LogEventMapper implements QueueEventVisitor, Control.Visitor<
                 ApiJson.formatEnum(report.result()),
                 report.result() == BuildResult.FAILED ? report.failedTargets() : null,
                 report.hintedChanges().isEmpty() ? null : mapAll(report.hintedChanges(), ChangeId::value),
-                report.message().isEmpty() ? null : report.message());
+                report.message().isEmpty() ? null : report.message(),
+                build.job() == null ? findReusableTargets(report) : null);
     }
 
     @Override
     public void visit(QueueEvent.JobsRequired required) {
         result = new LogEvent.JobsRequired(required.jobs().stream()
-                .map(job -> new LogEvent.JobsRequired.Job(job.name(), job.command(), job.labels(), job.targets()))
+                .map(job -> new LogEvent.JobsRequired.Job(
+                        job.name(),
+                        job.command(),
+                        job.labels(),
+                        job.targets(),
+                        job.runsOnTeamCi() ? job.checks() : null))
                 .toList());
     }
 
     @Override
     public void visit(QueueEvent.JobUpdated updated) {
-        BuildRecord record = updated.run();
-        BuildSpec spec = record.spec();
+        RunRecord record = updated.run();
+        RunSpec spec = record.spec();
         String run = spec.id().toString();
         String job = Objects.requireNonNull(spec.job());
-        String build = Objects.requireNonNull(spec.parent()).toString();
+        String build = spec.build().toString();
         String head = spec.head().value();
         result = switch (record.state()) {
             case RUNNING ->
                 new LogEvent.JobStarted(run, job, build, head, spec.session().value(), spec.workerName());
             case CANCELLING ->
-                new LogEvent.JobCancelRequested(
-                        run, job, build, head, ApiJson.formatEnum(Objects.requireNonNull(record.cancelReason())));
+                spec.isAdopted()
+                        ? new LogEvent.RunAdopted(
+                                run, Objects.requireNonNull(record.ciBranch()).formatName())
+                        : new LogEvent.JobCancelRequested(
+                                run,
+                                job,
+                                build,
+                                head,
+                                ApiJson.formatEnum(Objects.requireNonNull(record.cancelReason())));
             case FINISHED ->
                 new LogEvent.JobFinished(
-                        run, job, build, head, ApiJson.formatEnum(Objects.requireNonNull(record.result())));
+                        run,
+                        job,
+                        build,
+                        head,
+                        ApiJson.formatEnum(Objects.requireNonNull(record.result())),
+                        findReusableTargets(
+                                Objects.requireNonNull(record.completion()).report()));
         };
     }
 
@@ -107,7 +143,8 @@ public final class LogEventMapper implements QueueEventVisitor, Control.Visitor<
                 spec.author(),
                 spec.targets(),
                 mapNullable(spec.parent(), ChangeId::value),
-                accepted.submitter());
+                accepted.submitter(),
+                spec.priority() == Priority.NORMAL ? null : ApiJson.formatEnum(spec.priority()));
     }
 
     @Override
@@ -124,6 +161,25 @@ public final class LogEventMapper implements QueueEventVisitor, Control.Visitor<
     @Override
     public void visit(QueueEvent.ControlApplied applied) {
         applied.control().accept(this);
+    }
+
+    @Override
+    public void visit(Control.SetQueue changed) {
+        QueueSettings settings = changed.settings();
+        result = new LogEvent.QueueSet(
+                changed.queue().value(),
+                settings.repository(),
+                settings.branch(),
+                settings.weight(),
+                QueueMapper.toOptions(settings).maxSlots(),
+                settings.maxGroupSize(),
+                PassMapper.toMode(settings.overrides().passReuse()),
+                changed.actor());
+    }
+
+    @Override
+    public void visit(Control.RemoveQueue removed) {
+        result = new LogEvent.QueueRemoved(removed.queue().value(), removed.actor());
     }
 
     @Override
@@ -175,6 +231,34 @@ public final class LogEventMapper implements QueueEventVisitor, Control.Visitor<
     }
 
     @Override
+    public void visit(Control.ResolveRollback decided) {
+        result = new LogEvent.RollbackDecided(
+                decided.remoteCommit(), ApiJson.formatEnum(decided.action()), decided.actor());
+    }
+
+    @Override
+    public void visit(Control.QuarantineTest quarantine) {
+        result = new LogEvent.TestQuarantined(
+                quarantine.test(), quarantine.untilMs(), quarantine.reason(), quarantine.actor());
+    }
+
+    @Override
+    public void visit(Control.EndTestQuarantine end) {
+        result = new LogEvent.TestQuarantineEnded(end.test(), end.actor());
+    }
+
+    @Override
+    public void visit(Control.RequireConfirmation requirement) {
+        result = new LogEvent.ConfirmationRequired(requirement.actor());
+    }
+
+    @Override
+    public void visit(Control.ConfirmChanges confirmation) {
+        result = new LogEvent.ChangesConfirmed(
+                confirmation.changes().stream().map(ChangeId::value).toList(), confirmation.actor());
+    }
+
+    @Override
     public void visit(AttributionEvent attribution) {
         result = AttributionEventMapper.mapEvent(attribution);
     }
@@ -182,6 +266,11 @@ public final class LogEventMapper implements QueueEventVisitor, Control.Visitor<
     @Override
     public void visit(MainlineEvent mainline) {
         result = MainlineEventMapper.mapEvent(mainline);
+    }
+
+    private static @Nullable List<String> findReusableTargets(BuildReport report) {
+        TestResults results = report.testResults();
+        return results.isReusable() && !results.passedTargets().isEmpty() ? results.passedTargets() : null;
     }
 
     private static LogEvent mapVerdict(String change, Verdict verdict) {

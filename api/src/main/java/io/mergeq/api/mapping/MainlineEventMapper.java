@@ -4,10 +4,10 @@ import io.mergeq.api.ApiJson;
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.MainlineEventVisitor;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.mainline.MainlineBreakage;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.MainlineBreakage;
+import io.mergeq.core.model.MainlineUpdate;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +64,11 @@ final class MainlineEventMapper implements MainlineEventVisitor {
     @Override
     public void visit(MainlineEvent.BuildsInvalidated invalidated) {
         result = new LogEvent.BuildsInvalidated(invalidated.change().value());
+    }
+
+    @Override
+    public void visit(MainlineEvent.ChangeSeparated separated) {
+        result = new LogEvent.ChangeSeparated(separated.change().value(), separated.reason());
     }
 
     @Override

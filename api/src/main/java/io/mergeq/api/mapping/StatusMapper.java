@@ -1,19 +1,25 @@
 package io.mergeq.api.mapping;
 
+import io.mergeq.api.ChangePriority;
 import io.mergeq.api.FaultStatus;
+import io.mergeq.api.JobDetail;
 import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.MainlineStatus.Breakage;
 import io.mergeq.api.MainlineStatus.Health;
 import io.mergeq.api.QueueSummary;
-import io.mergeq.core.attribution.AttributionView;
-import io.mergeq.core.attribution.Fault;
-import io.mergeq.core.attribution.Outage;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.mainline.MainlineBreakage;
-import io.mergeq.core.mainline.MainlineRewrite;
-import io.mergeq.core.mainline.MainlineView;
-import io.mergeq.core.mainline.QueueMode;
-import io.mergeq.core.queue.LandingPause;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Fault;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.LandingPause;
+import io.mergeq.core.model.MainlineBreakage;
+import io.mergeq.core.model.MainlineRewrite;
+import io.mergeq.core.model.MainlineRollback;
+import io.mergeq.core.model.Outage;
+import io.mergeq.core.model.Priority;
+import io.mergeq.core.model.QueueMode;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.ClusterView;
+import io.mergeq.core.state.MainlineView;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +43,10 @@ public final class StatusMapper {
                 : new QueueSummary.Pause(pause.actor(), pause.reason(), pause.pausedAtMs(), pause.allowUrgent());
     }
 
-    /** Returns the quarantine of each worker by its name. The queue has one for each job that the worker fails. */
-    public static Map<String, FaultStatus> indexQuarantines(AttributionView attribution) {
-        return attribution.getQuarantines().values().stream()
+    /** Returns the quarantine of each worker by its name. Each queue has one for each job that the worker fails. */
+    public static Map<String, FaultStatus> indexQuarantines(ClusterView cluster) {
+        return cluster.getQueues().stream()
+                .flatMap(queue -> queue.getAttribution().getQuarantines().values().stream())
                 .collect(Collectors.toMap(
                         Fault::workerName,
                         fault -> new FaultStatus(fault.sinceMs(), fault.build().toString(), fault.job()),
@@ -49,6 +56,10 @@ public final class StatusMapper {
                                 first.job() == null || second.job() == null
                                         ? null
                                         : first.job() + ", " + second.job())));
+    }
+
+    public static Priority toPriority(@Nullable ChangePriority priority) {
+        return priority == ChangePriority.LOW ? Priority.LOW : Priority.NORMAL;
     }
 
     public static @Nullable FaultStatus fromOutage(@Nullable Outage outage) {
@@ -83,6 +94,22 @@ public final class StatusMapper {
                 rewrite == null
                         ? null
                         : new MainlineStatus.Rewrite(rewrite.oldCommit(), rewrite.commit(), rewrite.detectedAtMs()),
+                fromRollback(mainline.getRollbacks().openRollback()),
                 mainline.getRemoteError());
+    }
+
+    private static MainlineStatus.@Nullable Rollback fromRollback(@Nullable MainlineRollback rollback) {
+        return rollback == null
+                ? null
+                : new MainlineStatus.Rollback(
+                        rollback.remoteCommit(),
+                        rollback.countLostChanges(),
+                        rollback.lostChanges().stream().map(ChangeId::value).toList(),
+                        convertNullableEnum(rollback.action(), MainlineStatus.RollbackAction.class));
+    }
+
+    /** Returns whether the team's CI runs {@code job}, and so has its log. */
+    public static boolean runsOnTeamCi(JobDetail job) {
+        return WorkerSession.TEAM_CI.workerName().equals(job.worker());
     }
 }

@@ -66,7 +66,7 @@ public final class OpenApiDocument {
         if (operation.requestType() != null) {
             setContent(
                     node.putObject("requestBody").put("required", true),
-                    Operation.JSON,
+                    operation.requestType() == String.class ? "application/xml" : Operation.JSON,
                     schemas.createSchemaReference(operation.requestType()));
         }
     }

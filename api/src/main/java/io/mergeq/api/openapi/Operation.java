@@ -3,7 +3,7 @@ package io.mergeq.api.openapi;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One route. Path parameters follow from {@code path}, and paths under {@code /v1} need a token. */
+/** One route. Path parameters follow from {@code path}, and paths under {@code /v1} need a token. A {@code requestType} of {@code String} is XML. */
 record Operation(
         String method,
         String path,

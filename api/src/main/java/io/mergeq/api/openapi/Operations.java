@@ -5,27 +5,37 @@ import static io.mergeq.api.openapi.Operation.createGet;
 import static io.mergeq.api.openapi.Operation.createPost;
 
 import io.mergeq.api.AddCoordinatorRequest;
+import io.mergeq.api.AddQueueRequest;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.BatchSubmitRequest;
 import io.mergeq.api.BatchSubmitResponse;
 import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.BuildLog;
+import io.mergeq.api.BuildTests;
+import io.mergeq.api.CancellationRequest;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.ChangePage;
 import io.mergeq.api.ChangeSearchPage;
 import io.mergeq.api.ChangeState;
+import io.mergeq.api.CiReleaseRequest;
+import io.mergeq.api.CiRunList;
+import io.mergeq.api.CiTrial;
 import io.mergeq.api.ClusterStatus;
+import io.mergeq.api.ConfirmationRequest;
 import io.mergeq.api.ControlEndpoint;
 import io.mergeq.api.ControlPage;
 import io.mergeq.api.CoordinatorList;
 import io.mergeq.api.EventPage;
 import io.mergeq.api.MembershipDetail;
 import io.mergeq.api.NodeStatus;
+import io.mergeq.api.QueueDetail;
+import io.mergeq.api.QueueList;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.RecoveryReport;
 import io.mergeq.api.RecoveryRequest;
+import io.mergeq.api.RequiredCiChecks;
 import io.mergeq.api.RevokedSession;
 import io.mergeq.api.SessionToken;
 import io.mergeq.api.ShadowReport;
@@ -33,6 +43,9 @@ import io.mergeq.api.SignInCode;
 import io.mergeq.api.SignInMethods;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
+import io.mergeq.api.TestStatistics;
+import io.mergeq.api.TestUploadResult;
+import io.mergeq.api.UpdateQueueRequest;
 import io.mergeq.api.UserDetail;
 import io.mergeq.api.openapi.Operation.Parameter;
 import java.util.List;
@@ -43,6 +56,11 @@ final class Operations {
     private static final Parameter WAIT = createQuery(
             "wait_ms", int.class, "How long to wait for a verdict or an event, at most " + ApiLimits.MAX_WAIT_MS);
     private static final Parameter LIMIT = createQuery("limit", int.class, "The largest number of items in the page");
+    private static final Parameter QUEUE = createQuery("queue", String.class, "The queue's name. Default: default");
+    private static final Parameter QUEUES = createQuery(
+            "queue",
+            String.class,
+            "A queue's name, which includes the queues of its pattern, or * for all. Default: default");
     private static final Parameter EVENT_CURSOR =
             createQuery("cursor", long.class, "The number of the last event seen");
     private static final Parameter CONTROL_VERSION = createQuery(
@@ -56,24 +74,28 @@ final class Operations {
                     "submitBranch",
                     "Submit a branch of the repository",
                     BranchSubmitRequest.class,
-                    SubmitResponse.class),
+                    SubmitResponse.class,
+                    QUEUE),
             createPost(
                     "/v1/changes",
                     "submitChange",
                     "Submit a simulated change",
                     SubmitRequest.class,
-                    SubmitResponse.class),
+                    SubmitResponse.class,
+                    QUEUE),
             createPost(
                     "/v1/change-batches",
                     "submitChanges",
                     "Submit changes in order",
                     BatchSubmitRequest.class,
-                    BatchSubmitResponse.class),
+                    BatchSubmitResponse.class,
+                    QUEUE),
             createGet(
                     "/v1/changes",
                     "listChanges",
                     "List pending changes, then final ones",
                     ChangePage.class,
+                    QUEUES,
                     createQuery("state", ChangeState.class, "Only changes in this state"),
                     createQuery("author", String.class, "Only changes by this author, name or address"),
                     createQuery("target", String.class, "Only pending changes that affect this target"),
@@ -87,30 +109,133 @@ final class Operations {
                     ChangeExplanation.class,
                     WAIT),
             createPost("/v1/changes/{id}/cancel", "cancelChange", "Cancel a change", null, ChangeDetail.class),
+            createPost(
+                    "/v1/change-confirmations",
+                    "confirmChanges",
+                    "Confirm changes after a restore or a recovery",
+                    ConfirmationRequest.class,
+                    ConfirmationRequest.Response.class,
+                    QUEUES),
+            createPost(
+                    "/v1/ci-trials",
+                    "startCiTrial",
+                    "Build the mainline on the team's CI (administrators only)",
+                    CiTrial.Request.class,
+                    CiTrial.class,
+                    QUEUE),
+            createPost(
+                    "/v1/ci-checks",
+                    "recordCiChecks",
+                    "Record the checks that the queue's repository requires (administrators only)",
+                    RequiredCiChecks.class,
+                    RequiredCiChecks.class,
+                    QUEUE),
+            createGet(
+                    "/v1/ci-runs",
+                    "listCiRuns",
+                    "List the runs on the team's CI that hold slots",
+                    CiRunList.class,
+                    QUEUES),
+            createPost(
+                    "/v1/ci-run-releases",
+                    "releaseCiRuns",
+                    "Release the slots of runs that the CI will never end, and list those that held one",
+                    CiReleaseRequest.class,
+                    CiRunList.class,
+                    QUEUES),
             createGet(
                     "/v1/builds/{id}/log",
                     "getBuildLog",
                     "Read the log of a running or finished build",
                     BuildLog.class,
                     createQuery("offset", long.class, "The next_offset of the previous response")),
-            createGet("/v1/queue", "getQueue", "Summarize the queue", QueueSummary.class),
+            createGet(
+                    "/v1/builds/{id}/tests",
+                    "getBuildTests",
+                    "Read the results of the test reports of a build or run",
+                    BuildTests.class),
+            createPost(
+                    "/v1/builds/{id}/tests",
+                    "uploadTests",
+                    "Add results to an unfinished run on the team's CI",
+                    BuildTests.class,
+                    TestUploadResult.class),
+            createPost(
+                    "/v1/builds/{id}/test-reports",
+                    "uploadTestReport",
+                    "Add a JUnit XML report to an unfinished run on the team's CI",
+                    String.class,
+                    TestUploadResult.class,
+                    createQuery("target", String.class, "The target to which the report belongs")),
+            createGet("/v1/queue", "getQueue", "Summarize a queue", QueueSummary.class, QUEUES),
+            createGet(
+                    "/v1/queues",
+                    "listQueues",
+                    "List the queues that the user may read",
+                    QueueList.class,
+                    createQuery("queue", String.class, "Only this queue and those of its pattern"),
+                    createQuery("repository", String.class, "Only queues whose repository has the path of this URL")),
+            createGet(
+                            "/v1/queue-metrics",
+                            "getQueueMetrics",
+                            "Read Prometheus metrics of the busiest queues that the user may read",
+                            String.class,
+                            createQuery("queue", String.class, "Only this queue and those of its pattern"))
+                    .withMediaType("text/plain"),
+            createPost(
+                    "/v1/queues",
+                    "addQueue",
+                    "Add a queue (administrators only)",
+                    AddQueueRequest.class,
+                    QueueDetail.class),
+            createPost(
+                    "/v1/queue/settings",
+                    "updateQueue",
+                    "Change a queue's settings (administrators only)",
+                    UpdateQueueRequest.class,
+                    QueueDetail.class,
+                    QUEUE,
+                    CONTROL_VERSION),
+            createPost(
+                    "/v1/queue/remove",
+                    "removeQueue",
+                    "Remove a queue (administrators only)",
+                    null,
+                    QueueList.class,
+                    QUEUE,
+                    CONTROL_VERSION),
+            createPost(
+                    "/v1/change-cancellations",
+                    "cancelChanges",
+                    "Cancel changes",
+                    CancellationRequest.class,
+                    CancellationRequest.Response.class),
             createGet(
                     "/v1/statistics",
                     "getStatistics",
                     "Read latency, budget and target statistics",
                     QueueStatistics.class,
+                    QUEUE,
                     createQuery("since_ms", Long.class, "Cover the changes that became final at or after this time"),
                     createQuery("until_ms", Long.class, "Cover the changes that became final before this time")),
+            createGet(
+                    "/v1/tests",
+                    "getTestStatistics",
+                    "Read the flaky and the quarantined tests",
+                    TestStatistics.class,
+                    QUEUE),
             createGet(
                     "/v1/shadow-report",
                     "getShadowReport",
                     "Compare shadow mode with the host's merges",
-                    ShadowReport.class),
+                    ShadowReport.class,
+                    QUEUE),
             createGet(
                     "/v1/change-search",
                     "searchChanges",
                     "Search the pending changes and the latest final ones",
                     ChangeSearchPage.class,
+                    QUEUE,
                     createQuery("query", String.class, "Text in the id, title, author, submitter, branch or targets"),
                     createQuery("target", String.class, "Only changes that affect this target"),
                     createQuery("state", ChangeState.class, "Only changes in this state"),
@@ -158,13 +283,22 @@ final class Operations {
                     RecoveryRequest.class,
                     RecoveryReport.class),
             createGet("/v1/cluster", "getCluster", "List the workers", ClusterStatus.class),
-            createGet("/v1/events", "listEvents", "Read the event log", EventPage.class, EVENT_CURSOR, LIMIT, WAIT),
+            createGet(
+                    "/v1/events",
+                    "listEvents",
+                    "Read the event log",
+                    EventPage.class,
+                    QUEUES,
+                    EVENT_CURSOR,
+                    LIMIT,
+                    WAIT),
             createGet(
                             "/v1/events/stream",
                             "streamEvents",
                             "Follow the event log. Each message has a cursor as its id and a LogEntry as its data",
                             String.class,
                             EVENT_CURSOR,
+                            QUEUES,
                             new Parameter("header", "Last-Event-ID", long.class, "Overrides cursor"))
                     .withMediaType("text/event-stream"),
             createGet(
@@ -172,6 +306,7 @@ final class Operations {
                     "listControls",
                     "List the uses of controls, newest first",
                     ControlPage.class,
+                    QUEUES,
                     createQuery("cursor", long.class, "The next_cursor of the previous page"),
                     LIMIT),
             createGet("/v1/backup", "getBackup", "Download a backup (administrators only)", String.class)
@@ -196,6 +331,8 @@ final class Operations {
                 endpoint.summary + " (administrators only)",
                 endpoint.requestType,
                 QueueSummary.class,
-                CONTROL_VERSION);
+                endpoint.hasQueueParameter()
+                        ? new Parameter[] {QUEUES, CONTROL_VERSION}
+                        : new Parameter[] {CONTROL_VERSION});
     }
 }

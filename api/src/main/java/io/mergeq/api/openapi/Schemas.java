@@ -15,6 +15,7 @@ import com.github.victools.jsonschema.generator.SchemaGeneratorConfigBuilder;
 import com.github.victools.jsonschema.generator.SchemaVersion;
 import com.github.victools.jsonschema.generator.impl.module.EnumModule;
 import io.mergeq.api.ApiJson;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.api.simulation.SimulationEnvironment;
@@ -76,10 +77,11 @@ final class Schemas {
         return new CustomDefinition(schema);
     }
 
-    /** The JSON form of an event also has the time and the type of its entry. */
+    /** The JSON form of an event also has the time, the queue and the type of its entry. */
     private static void addEventFields(ObjectNode schema, ResolvedType type) {
         if (type.isInstanceOf(LogEvent.class)) {
             ObjectNode properties = schema.withObjectProperty("properties");
+            properties.putObject("queue").put("type", "string").put("default", QueueNames.DEFAULT);
             properties.putObject("time_s").put("type", "number").put("format", "double");
             properties
                     .putObject("type")

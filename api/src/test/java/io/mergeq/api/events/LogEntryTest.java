@@ -8,28 +8,31 @@ import io.mergeq.api.mapping.LogEventMapper;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildCompletion;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.mainline.HoldReason;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.mainline.MainlineBreakage;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.InMemoryChangeHistory;
-import io.mergeq.core.queue.SequenceIndex;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildCompletion;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.CancelReason;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.MainlineBreakage;
+import io.mergeq.core.model.MainlineRollback;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.RunRecord;
+import io.mergeq.core.model.RunSpec;
+import io.mergeq.core.model.SequenceIndex;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.model.WorkerSession;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -52,20 +55,8 @@ class LogEntryTest {
             SESSION.id(),
             "w",
             0);
-    private static final BuildSpec RUN = new BuildSpec(
-            new BuildId(4),
-            CHANGE.id(),
-            BuildKind.HEDGE,
-            0,
-            BUILD.assumesNotLanded(),
-            BUILD.assumesNotLanded(),
-            0,
-            SESSION.id(),
-            "w",
-            0,
-            "c0",
-            "test",
-            BUILD.id());
+    private static final RunSpec RUN =
+            new RunSpec(new BuildId(4), BUILD.id(), CHANGE.id(), BuildKind.HEDGE, "test", SESSION.id(), "w", 0);
     private static final List<LandingIntent.Member> MEMBERS = List.of(new LandingIntent.Member(CHANGE.id(), "c1"));
     private static final List<QueueEvent> EVENTS = List.of(
             new QueueEvent.QueueInitialized(8),
@@ -75,13 +66,14 @@ class LogEntryTest {
                     new Verdict.Failed(FailureReason.BUILD_FAILED, "message", BUILD.id(), "t", CHANGE.parent())),
             createResolution(new Verdict.Cancelled("admin")),
             new QueueEvent.BuildFunded(BUILD),
+            new QueueEvent.TargetFailed(BUILD, "t", List.of("Suite#case")),
             new QueueEvent.BuildCancelRequested(BUILD, CancelReason.REFUTED),
             new QueueEvent.BuildFinished(BUILD, new BuildReport(BuildResult.FAILED, List.of("t"), "message")),
             new QueueEvent.JobsRequired(List.of(new RequiredJob("test", "make", List.of("linux"), List.of("t")))),
-            new QueueEvent.JobUpdated(new BuildRecord(RUN, null, null, List.of())),
-            new QueueEvent.JobUpdated(new BuildRecord(RUN, CancelReason.OTHER_JOB_FAILED, null, List.of())),
-            new QueueEvent.JobUpdated(new BuildRecord(
-                    RUN, null, new BuildCompletion(BuildReport.of(BuildResult.PASSED), 1, false), List.of())),
+            new QueueEvent.JobUpdated(new RunRecord(RUN, null, null, null)),
+            new QueueEvent.JobUpdated(new RunRecord(RUN, CancelReason.OTHER_JOB_FAILED, null, null)),
+            new QueueEvent.JobUpdated(
+                    new RunRecord(RUN, null, new BuildCompletion(BuildReport.of(BuildResult.PASSED), 1, false), null)),
             new QueueEvent.SessionOpened(SESSION),
             new QueueEvent.SessionSuspicionChanged(SESSION),
             new QueueEvent.SessionClosed(SESSION),
@@ -97,8 +89,14 @@ class LogEntryTest {
             new MainlineEvent.LandingBegun(new LandingIntent("i", "c0", "", 0, MEMBERS)),
             new MainlineEvent.LandingAbandoned("i", "reason"),
             new MainlineEvent.BuildsInvalidated(CHANGE.id()),
+            new MainlineEvent.ChangeSeparated(CHANGE.id(), "it does not merge"),
             new MainlineEvent.ChangeHeld(CHANGE.id(), HoldReason.MAINLINE_BROKEN),
             new MainlineEvent.ChangeReleased(CHANGE.id(), 2, List.of("t")),
+            new QueueEvent.ControlApplied(new Control.ResolveRollback("c0", MainlineRollback.Action.PUSH, "admin")),
+            new QueueEvent.ControlApplied(new Control.RequireConfirmation("restore")),
+            new QueueEvent.ControlApplied(new Control.QuarantineTest("a#b", 9, "slow", "admin")),
+            new QueueEvent.ControlApplied(new Control.EndTestQuarantine("a#b", "admin")),
+            new QueueEvent.ControlApplied(new Control.ConfirmChanges(List.of(CHANGE.id()), "admin")),
             new QueueEvent.ControlApplied(new Control.SetWorkerDrained("w", true, "admin")),
             new QueueEvent.ControlApplied(new Control.SetChangeUrgent(CHANGE.id(), true, "admin")));
 
@@ -111,7 +109,7 @@ class LogEntryTest {
                         .toList())
                 .contains(MainlineEvent.class.getPermittedSubclasses());
         for (QueueEvent event : EVENTS) {
-            LogEntry entry = LogEventMapper.toLogEntry(1500, event, SEQUENCE_INDEX);
+            LogEntry entry = LogEventMapper.toLogEntry(1500, new QueueName("release/1"), event, SEQUENCE_INDEX);
             assertThat(MAPPER.readValue(MAPPER.writeValueAsString(entry), LogEntry.class))
                     .isEqualTo(entry);
         }
@@ -120,7 +118,7 @@ class LogEntryTest {
     @Test
     void mapsEveryChangeIdAndNothingElse() {
         for (QueueEvent event : EVENTS) {
-            LogEntry entry = LogEventMapper.toLogEntry(0, event, SEQUENCE_INDEX);
+            LogEntry entry = LogEventMapper.toLogEntry(0, QueueName.DEFAULT, event, SEQUENCE_INDEX);
             LogEntry renamed = new LogEntry(0, entry.event().mapChangeIds(id -> "new-" + id));
             assertThat(renamed.toJson().toString())
                     .isEqualTo(entry.toJson().toString().replace("old-", "new-old-"));
@@ -130,7 +128,7 @@ class LogEntryTest {
     @Test
     void writesFlatJson() throws IOException {
         assertThat(MAPPER.writeValueAsString(LogEventMapper.toLogEntry(
-                        1_800_000_000_500L, new QueueEvent.BuildFunded(BUILD), SEQUENCE_INDEX)))
+                        1_800_000_000_500L, QueueName.DEFAULT, new QueueEvent.BuildFunded(BUILD), SEQUENCE_INDEX)))
                 .isEqualTo("""
                 {"time_s":1800000000.500,"type":"build_funded","build":"b3","head":"old-b","kind":"hedge",\
                 "assumes_landed":["old-a"],"assumes_not_landed":[],"session":"s","worker":"w"}""");

@@ -1,10 +1,10 @@
 package io.mergeq.benchmarks.calibration;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.Transition;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
 import io.mergeq.simulator.Simulator;

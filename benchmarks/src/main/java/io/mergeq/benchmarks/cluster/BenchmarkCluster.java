@@ -28,10 +28,12 @@ final class BenchmarkCluster implements Closeable {
                 : Files.createTempDirectory(Files.createDirectories(options.outputDirectory), "cluster-");
     }
 
-    static BenchmarkCluster start(LaunchOptions options, int workerCount, int budget) throws IOException {
+    static BenchmarkCluster start(LaunchOptions options, int workerCount, int budget, String... flags)
+            throws IOException {
         BenchmarkCluster cluster = new BenchmarkCluster(options);
         List<String> arguments = new ArrayList<>(List.of(
                 "cluster", "up", "--data-dir=" + cluster.directory, "--workers=" + workerCount, "--budget=" + budget));
+        arguments.addAll(List.of(flags));
         options.basePort.ifPresent(port -> arguments.add("--base-port=" + port));
         options.policy.ifPresent(policy -> arguments.add("--policy=" + policy));
         cluster.runCommand(arguments.toArray(String[]::new));

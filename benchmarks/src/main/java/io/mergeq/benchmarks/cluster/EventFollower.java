@@ -2,6 +2,7 @@ package io.mergeq.benchmarks.cluster;
 
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.EventPage;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.verification.log.HistoryChecker;
@@ -23,7 +24,8 @@ final class EventFollower {
 
     EventFollower(QueueClient client) {
         result = CompletableFuture.supplyAsync(
-                () -> followEvents(client), task -> new Thread(task, "event-follower").start());
+                () -> followEvents(client.forQueue(QueueNames.ALL)),
+                task -> new Thread(task, "event-follower").start());
     }
 
     /** Reads to the current end of the log and returns it. Throws if the log so far violates a promise. */

@@ -15,11 +15,14 @@ record NodeUsage(
         NodeReport node,
         long readAtNanos,
         double cpuS,
+        double childCpuS,
+        int threadCount,
         double stateThreadCpuS,
         double plannerThreadCpuS,
         long peakResidentMib) {
     private static final double TICKS_PER_SECOND = 100;
     private static final int USER_TIME_FIELD_INDEX = 11;
+    private static final int CHILD_TIME_FIELD_INDEX = 13;
     private static final Pattern PEAK_RESIDENT_KIB = Pattern.compile("VmHWM:\\s*(\\d+)");
 
     static NodeUsage read(NodeReport node) {
@@ -31,6 +34,8 @@ record NodeUsage(
                     node,
                     System.nanoTime(),
                     parseCpuS(readStatistics(process)),
+                    parseCpuS(readStatistics(process), CHILD_TIME_FIELD_INDEX),
+                    threadStatistics.size(),
                     sumCpuS(threadStatistics, "mergeq-state"),
                     sumCpuS(threadStatistics, "mergeq-planner"),
                     PEAK_RESIDENT_KIB
@@ -44,16 +49,22 @@ record NodeUsage(
         }
     }
 
+    /** Includes the child processes that have ended. */
+    double countCoresSince(NodeUsage earlier) {
+        return (cpuS + childCpuS - earlier.cpuS - earlier.childCpuS) / ((readAtNanos - earlier.readAtNanos) / 1e9);
+    }
+
     /** Describes the usage from this reading until now. */
     String describeUsageSince() {
         NodeUsage now = read(node);
         double elapsedS = (now.readAtNanos - readAtNanos) / 1e9;
         return String.format(
                 Locale.ROOT,
-                "%s%s: %.2f cores, state thread %.0f%%, planner thread %.0f%%, peak resident %d MiB",
+                "%s%s: %.2f cores, %.2f in child processes, state thread %.0f%%, planner thread %.0f%%, peak resident %d MiB",
                 node.name(),
                 node.leader() ? " (leader)" : "",
                 (now.cpuS - cpuS) / elapsedS,
+                (now.childCpuS - childCpuS) / elapsedS,
                 100 * (now.stateThreadCpuS - stateThreadCpuS) / elapsedS,
                 100 * (now.plannerThreadCpuS - plannerThreadCpuS) / elapsedS,
                 now.peakResidentMib);
@@ -76,8 +87,12 @@ record NodeUsage(
     }
 
     private static double parseCpuS(String statistics) {
+        return parseCpuS(statistics, USER_TIME_FIELD_INDEX);
+    }
+
+    /** The system time follows the user time at {@code fieldIndex}. */
+    private static double parseCpuS(String statistics, int fieldIndex) {
         String[] fields = statistics.substring(statistics.lastIndexOf(')') + 2).split(" ", -1);
-        return (Long.parseLong(fields[USER_TIME_FIELD_INDEX]) + Long.parseLong(fields[USER_TIME_FIELD_INDEX + 1]))
-                / TICKS_PER_SECOND;
+        return (Long.parseLong(fields[fieldIndex]) + Long.parseLong(fields[fieldIndex + 1])) / TICKS_PER_SECOND;
     }
 }

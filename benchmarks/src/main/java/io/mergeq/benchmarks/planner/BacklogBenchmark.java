@@ -1,6 +1,6 @@
 package io.mergeq.benchmarks.planner;
 
-import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.planner.Policy;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;

@@ -1,11 +1,11 @@
 package io.mergeq.benchmarks.planner;
 
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.state.Build;
 import io.mergeq.planner.Planner;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.mergeq.benchmarks.planner;
 
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.state.PendingChange;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.Collection;
 import java.util.Comparator;

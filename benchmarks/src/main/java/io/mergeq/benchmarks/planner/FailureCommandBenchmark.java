@@ -1,18 +1,21 @@
 package io.mergeq.benchmarks.planner;
 
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.attribution.AttributionCheck.Purpose;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.command.FailureDecision;
+import io.mergeq.core.model.AttributionCheck.Purpose;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.state.PendingChange;
 import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine;
 
 /** The time that the state machine takes for the commands that fail a change, when every pending change shares one target. */
@@ -65,14 +68,21 @@ public final class FailureCommandBenchmark implements Runnable {
 
     private void failChange(int index) {
         ChangeId id = new ChangeId("c" + index);
+        PendingChange change = Objects.requireNonNull(machine.getView().findPendingChange(id));
+        var first = new FailureDecision.SupportingBuild(
+                id, change.getConclusiveBuilds().get(0).getId());
         applyCommand(
                 "fund-check",
                 new AttributionCommand.FundCheck(Purpose.BASELINE, List.of("own-" + index), id, SESSION, null));
         BuildId check = new BuildId(machine.getView().getLastBuildId());
         runFailingBuild(index);
+        BuildId failure = new BuildId(machine.getView().getLastBuildId());
         applyCommand("defer", new Command.FailChange(id, null));
         applyCommand("finish-check", new Command.FinishBuild(check, SESSION, BuildReport.of(BuildResult.PASSED)));
-        applyCommand("fail", new AttributionCommand.ReviewFailure(id));
+        applyCommand(
+                "fail",
+                new AttributionCommand.DecideFailure(
+                        id, new FailureDecision.Confirm(failure, List.of(first), List.of(check), null)));
     }
 
     private void runFailingBuild(int index) {

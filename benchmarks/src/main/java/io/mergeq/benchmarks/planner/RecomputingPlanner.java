@@ -1,9 +1,9 @@
 package io.mergeq.benchmarks.planner;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.baseline.BestFirstPlanner;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.mergeq.benchmarks.planner;
 
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.state.Build;
 import io.mergeq.planner.Planner;
 import java.util.List;
 import org.openjdk.jmh.annotations.Benchmark;

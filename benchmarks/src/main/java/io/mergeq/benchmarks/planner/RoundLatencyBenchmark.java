@@ -1,8 +1,8 @@
 package io.mergeq.benchmarks.planner;
 
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.state.PendingChange;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
 import io.mergeq.simulator.Simulator;
@@ -12,7 +12,7 @@ import java.util.List;
 import picocli.CommandLine;
 
 /**
- * Times every round of a simulation, from a cold JVM. A round's time includes every {@link Planner#observeTransition} since
+ * Times every round of all queues of a simulation, from a cold JVM. A round's time includes every {@link Planner#observeTransition} since
  * the previous round.
  */
 @CommandLine.Command(name = "planner-rounds", mixinStandardHelpOptions = true)
@@ -31,9 +31,10 @@ public final class RoundLatencyBenchmark implements Runnable {
     public void run() {
         Policy policy = SyntheticQueue.requirePolicy(policyName);
         StepTimes times = new StepTimes();
-        Simulator.runWorkload(
+        Simulator.runDecoratedPlanner(
                 WorkloadFile.readWorkload(workloadFile),
-                queue -> new TimedPlanner(policy.createPlanner(queue, List.of()), times));
+                queue -> policy.createPlanner(queue, List.of()),
+                planner -> new TimedPlanner(planner, times));
         times.printSummary(workloadFile.getFileName() + " " + policy);
     }
 

@@ -1,17 +1,17 @@
 package io.mergeq.benchmarks.planner;
 
-import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.snapshot.ClusterSnapshot;
+import io.mergeq.core.state.Run;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -57,7 +57,7 @@ public final class SharedTargetBenchmark implements Runnable {
         long heapBytes =
                 Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
 
-        QueueSnapshot snapshot = times.measureStep("snapshot", machine::createSnapshot);
+        ClusterSnapshot snapshot = times.measureStep("snapshot", machine::createSnapshot);
         times.measureStep("restore", () -> QueueStateMachine.restoreSnapshot(snapshot, history));
         ChangeId lastId = submitAndBuildChange(pendingCount, omittedIds);
         applyCommand("move", new Control.SetChangeUrgent(lastId, true, "admin"));
@@ -81,10 +81,9 @@ public final class SharedTargetBenchmark implements Runnable {
                 .toList();
         applyCommand("submit", SyntheticQueue.createSubmission(id.value(), targets));
         applyCommand("fund", new Command.FundBuild(id, BuildKind.SPECULATIVE, omittedIds));
-        Build build =
-                machine.getView().getLedger().getChargedBuilds().iterator().next();
-        times.measureStep("request", () -> machine.createBuildRequest(build));
-        applyCommand("finish", new Command.FinishBuild(build.getId(), SESSION, BuildReport.of(BuildResult.PASSED)));
+        Run run = machine.getView().getLedger().getRuns().iterator().next();
+        times.measureStep("request", () -> machine.createBuildRequest(run));
+        applyCommand("finish", new Command.FinishBuild(run.getId(), SESSION, BuildReport.of(BuildResult.PASSED)));
         return id;
     }
 

@@ -1,8 +1,8 @@
 package io.mergeq.benchmarks.planner;
 
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.event.Transition;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashMap;
 import java.util.Locale;

@@ -1,8 +1,8 @@
 package io.mergeq.benchmarks.planner;
 
 import com.google.common.math.Quantiles;
-import io.mergeq.core.Transition;
 import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.event.Transition;
 import io.mergeq.planner.Policy;
 import io.mergeq.simulator.Simulator;
 import io.mergeq.simulator.generator.Profile;

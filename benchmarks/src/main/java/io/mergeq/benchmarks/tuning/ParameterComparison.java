@@ -1,6 +1,5 @@
 package io.mergeq.benchmarks.tuning;
 
-import io.mergeq.planner.PlannerParameters;
 import io.mergeq.simulator.metrics.Metrics;
 import java.util.List;
 import java.util.Locale;
@@ -20,7 +19,7 @@ public final class ParameterComparison implements Runnable {
     @CommandLine.Parameters(
             paramLabel = "VARIANT",
             arity = "1..*",
-            description = "default, or overrides of PlannerParameters such as tailRate=5,flakeWeight=0.")
+            description = "default, or overrides such as tailRate=5,grouping_holdBlame=0.3.")
     private List<String> variants = List.of();
 
     @CommandLine.Option(names = "--seed-count", description = "Seeds per profile. Default: ${DEFAULT-VALUE}.")
@@ -35,7 +34,7 @@ public final class ParameterComparison implements Runnable {
 
     @Override
     public void run() {
-        List<PlannerParameters> parameters =
+        List<ParameterValues.Parameters> parameters =
                 variants.stream().map(ParameterValues::parseOverrides).toList();
         ExecutorService executor = Executors.newFixedThreadPool(options.threadCount);
         try {
@@ -72,7 +71,8 @@ public final class ParameterComparison implements Runnable {
                 100 * Math.expm1(mean + margin));
     }
 
-    private List<CompletableFuture<Trial>> startTrials(PlannerParameters parameters, ExecutorService executor) {
+    private List<CompletableFuture<Trial>> startTrials(
+            ParameterValues.Parameters parameters, ExecutorService executor) {
         return options.profiles.stream()
                 .flatMap(profile -> IntStream.range(0, seedCount)
                         .mapToObj(seedIndex -> CompletableFuture.supplyAsync(

@@ -41,11 +41,20 @@ public final class ParameterSearch implements Runnable {
             "minSlotPrice",
             "maxFalseRejectionProbability",
             "maxLateFalseRejectionProbability",
+            "namedTestRejectionShare",
+            "unmaskedShare",
             "maxIntermittentOdds",
             "intermittentPrior",
             "intermittentGain",
             "timingExponent",
-            "maxVerdictDelay");
+            "maxVerdictDelay",
+            "grouping_overloadThreshold",
+            "grouping_backlogThreshold",
+            "grouping_maxWorkShare",
+            "grouping_verdictPriority",
+            "grouping_verdictRisk",
+            "grouping_flakeRate",
+            "grouping_intermittentRate");
 
     /** Keeps one divergent run from undoing many steps. */
     private static final double MAX_LOSS_DIFFERENCE = 0.1;
@@ -63,6 +72,9 @@ public final class ParameterSearch implements Runnable {
             names = "--max-latency-min",
             description = "A run with a longer latency ends, and loses its pair. Default: ${DEFAULT-VALUE}.")
     private double maxLatencyMin = 180;
+
+    @CommandLine.Option(names = "--grouping", description = "Tunes the parameters for overload instead of the others.")
+    private boolean tunesGrouping;
 
     @CommandLine.Mixin
     private TrialOptions options = new TrialOptions();
@@ -94,6 +106,7 @@ public final class ParameterSearch implements Runnable {
         Map<String, Double> center = copyValues();
         Map<String, Double> direction = new LinkedHashMap<>(center);
         direction.keySet().removeAll(FIXED_NAMES);
+        direction.keySet().removeIf(name -> name.startsWith(ParameterValues.GROUPING_PREFIX) != tunesGrouping);
         direction.replaceAll((name, unused) -> (random.nextBoolean() ? 1 : -1)
                 * PERTURBATIONS.getOrDefault(
                         name, ParameterValues.isFeatureWeight(name) ? WEIGHT_PERTURBATION : DEFAULT_PERTURBATION));

@@ -1,8 +1,7 @@
 package io.mergeq.benchmarks.tuning;
 
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.planner.PlannerParameters;
-import io.mergeq.planner.adaptive.AdaptivePlanner;
+import io.mergeq.planner.grouping.RegimePlanner;
 import io.mergeq.simulator.Simulator;
 import io.mergeq.simulator.metrics.Metrics;
 import io.mergeq.simulator.workload.Workload;
@@ -23,10 +22,12 @@ record Trial(Metrics metrics, double tailMin) {
     }
 
     /** Simulates {@code workload}, and throws a {@link LatencyLimitException} if a latency exceeds {@code maxLatencyMin}. */
-    static Trial runWorkload(Workload workload, PlannerParameters parameters, double maxLatencyMin) {
+    static Trial runWorkload(Workload workload, ParameterValues.Parameters parameters, double maxLatencyMin) {
         List<Double> latenciesMin = new ArrayList<>();
         Metrics metrics = Simulator.runWorkload(
-                workload, queue -> new AdaptivePlanner(queue, List.of(), parameters), transition -> {
+                workload,
+                queue -> new RegimePlanner(queue, List.of(), parameters.plentiful(), parameters.grouping()),
+                transition -> {
                     for (QueueEvent event : transition.events()) {
                         if (event instanceof QueueEvent.ChangeResolved resolved
                                 && resolved.outcome().isLanded()

@@ -3,13 +3,14 @@ package io.mergeq.benchmarks.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.mergeq.config.BuildConfig;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
 import io.mergeq.loop.ThreadEventLoop;
 import io.mergeq.sandbox.FileTrees;
 import io.mergeq.worker.command.CommandBuildExecutor;
+import io.mergeq.worker.command.PrimaryRepository;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,16 +60,23 @@ public final class BuildStartBenchmark implements Callable<Integer> {
         Path directory = Files.createTempDirectory("mergeq-build-start");
         Path remoteDirectory = directory.resolve("remote.git");
         try (ThreadEventLoop loop = new ThreadEventLoop("benchmark");
-                CountingGitServer server = new CountingGitServer(remoteDirectory)) {
+                CountingGitServer server = new CountingGitServer(remoteDirectory, repository -> {})) {
             SyntheticRemote remote =
                     SyntheticRemote.create(remoteDirectory, directory.resolve("coordinator.git"), tagCount, refCount);
-            BuildConfig config = new BuildConfig(server.getUrl(), "date +%s%3N; cat edited/* | wc -l", TIMEOUT);
+            BuildConfig config =
+                    new BuildConfig(server.getUrl(remoteDirectory), "date +%s%3N; cat edited/* | wc -l", TIMEOUT);
             for (int dependencyCount : dependencyCounts) {
                 try (CommandBuildExecutor executor = new CommandBuildExecutor(
-                        loop, config, directory.resolve("worker"), slotCount, (build, result, content) -> {
+                        loop,
+                        config,
+                        directory.resolve("worker"),
+                        slotCount,
+                        (build, result, content, tests) -> {
                             logs.put(build, new String(content, UTF_8));
                             return CompletableFuture.completedFuture(null);
-                        })) {
+                        },
+                        repository -> PrimaryRepository.NONE,
+                        /* checksAccount= */ false)) {
                     for (int round = 0; round <= roundCount; round++) {
                         List<BuildRequest> requests = remote.createRequests(slotCount, dependencyCount + 1);
                         long initialByteCount = server.getByteCount();

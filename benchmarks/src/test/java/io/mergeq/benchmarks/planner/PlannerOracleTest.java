@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.state.Build;
 import io.mergeq.planner.Planner;
 import java.util.List;
 import java.util.Random;

@@ -5,6 +5,7 @@ import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
+import java.io.PrintWriter;
 import java.time.Clock;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
@@ -19,10 +20,19 @@ abstract class AbstractControlCommand implements Callable<Integer> {
 
     abstract QueueSummary applyControl(QueueClient client) throws InterruptedException;
 
+    PrintWriter getErrorWriter() {
+        return output.getErrorWriter();
+    }
+
+    /** Returns whether the control has had its effect on {@code queue}. */
+    boolean isComplete(QueueSummary queue) {
+        return true;
+    }
+
     @Override
     public Integer call() throws InterruptedException {
         QueueSummary queue = applyControl(clientOptions.createClient());
         new QueuePrinter(output, Clock.systemUTC()).printQueue(queue);
-        return ExitStatus.SUCCESS;
+        return isComplete(queue) ? ExitStatus.SUCCESS : ExitStatus.NEGATIVE_RESULT;
     }
 }

@@ -1,20 +1,48 @@
 package io.mergeq.cli.client;
 
-import io.mergeq.api.ChangeDetail;
+import com.google.common.collect.Lists;
+import io.mergeq.api.ApiLimits;
+import io.mergeq.api.CancellationRequest;
+import io.mergeq.api.ChangeFilter;
+import io.mergeq.api.ChangePage;
+import io.mergeq.api.ChangeState;
+import io.mergeq.api.ChangeSummary;
+import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ClientOptions;
+import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.QueueSelectionOptions;
+import io.mergeq.cli.TerminalText;
 import java.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code mergeq cancel}. */
-@Command(name = "cancel", description = "Cancel a pending change and its builds.")
+@Command(name = "cancel", description = "Cancel a pending change and its builds, or all those of an author.")
 public final class CancelCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "ID", description = "The change to cancel.")
-    private String id = "";
+    /** One batch must commit within the timeout of a request. */
+    private static final int BATCH_SIZE = 200;
+
+    private static final int MAX_LISTED_AUTHORS = 10;
+
+    @Parameters(arity = "0..1", paramLabel = "ID", description = "The change to cancel.")
+    private @Nullable String id;
+
+    @Option(
+            names = "--author",
+            paramLabel = "NAME",
+            description = "Instead, cancel every change that 'mergeq list --state pending --author NAME' shows.")
+    private @Nullable String author;
+
+    @Mixin
+    private QueueSelectionOptions queues = new QueueSelectionOptions();
 
     @Mixin
     private ClientOptions clientOptions = new ClientOptions();
@@ -24,8 +52,55 @@ public final class CancelCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        ChangeDetail change = clientOptions.createClient().cancelChange(id);
-        new ChangePrinter(output, Clock.systemUTC()).printVerdict(change);
+        if ((id == null) == (author == null)) {
+            throw new CommandException(ExitStatus.USAGE_ERROR, "pass either the ID of a change or --author");
+        }
+        QueueClient client = clientOptions.createClient().forQueue(queues.getName());
+        if (id == null) {
+            return cancelChanges(client, listPendingChanges(client));
+        }
+        new ChangePrinter(output, Clock.systemUTC()).printVerdict(client.cancelChange(id));
         return ExitStatus.SUCCESS;
+    }
+
+    private List<ChangeSummary> listPendingChanges(QueueClient client) {
+        List<ChangeSummary> changes = new ArrayList<>();
+        String cursor = null;
+        do {
+            ChangePage page = client.listChanges(
+                    new ChangeFilter(ChangeState.PENDING, author, null), cursor, ApiLimits.MAX_CHANGE_PAGE_SIZE);
+            changes.addAll(page.changes());
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        List<String> authors =
+                changes.stream().map(ChangeSummary::author).distinct().toList();
+        if (authors.size() > 1) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR,
+                    "--author matches several authors, so name one in full: "
+                            + TerminalText.formatList(authors, MAX_LISTED_AUTHORS));
+        }
+        return changes;
+    }
+
+    private int cancelChanges(QueueClient client, List<ChangeSummary> changes) {
+        List<CancellationRequest.Result> results = new ArrayList<>();
+        // The newest come first, so that no stacked change fails with its parent.
+        for (List<String> ids :
+                Lists.partition(Lists.reverse(Lists.transform(changes, ChangeSummary::id)), BATCH_SIZE)) {
+            results.addAll(client.cancelChanges(ids).results());
+        }
+        output.printResponse(new CancellationRequest.Response(results), writer -> {
+            if (results.isEmpty()) {
+                writer.println("No pending change has this author.");
+            }
+            results.forEach(result -> writer.println(TerminalText.sanitizeText(result.id()
+                    + (result.error() == null
+                            ? " cancelled"
+                            : " not cancelled: " + result.error().message()))));
+        });
+        return results.stream().allMatch(result -> result.error() == null)
+                ? ExitStatus.SUCCESS
+                : ExitStatus.NEGATIVE_RESULT;
     }
 }

@@ -42,7 +42,7 @@ final class ChangeFollower {
                 return explanation.change();
             }
             reportExplanation(explanation);
-            ageMs = explanation.timeMs() - explanation.change().acceptedAtMs();
+            ageMs = explanation.timeMs() - explanation.change().computeStartMs();
         }
     }
 
@@ -60,7 +60,7 @@ final class ChangeFollower {
         String report = change.id() + " " + describeProgress(change)
                 + (estimateText == null ? ". " + explanation.summary() : "");
         long latencyMs =
-                explanation.estimate() == null ? 0 : explanation.estimate().landAtMs() - change.acceptedAtMs();
+                explanation.estimate() == null ? 0 : explanation.estimate().landAtMs() - change.computeStartMs();
         if (!report.equals(previousReport)
                 || Math.abs(latencyMs - reportedLatencyMs) > ESTIMATE_TOLERANCE * reportedLatencyMs) {
             progress.accept(TerminalText.sanitizeText(estimateText == null ? report : report + "; " + estimateText));

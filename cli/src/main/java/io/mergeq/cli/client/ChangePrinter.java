@@ -8,8 +8,11 @@ import io.mergeq.api.BranchDetail;
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangePage;
+import io.mergeq.api.ChangePriority;
 import io.mergeq.api.ChangeSummary;
 import io.mergeq.api.JobDetail;
+import io.mergeq.api.QueueNames;
+import io.mergeq.api.ReusedPass;
 import io.mergeq.api.VerdictDetail;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
@@ -48,12 +51,17 @@ final class ChangePrinter {
 
     Table createChangeTable(ChangeDetail change) {
         Table fields = new Table("Change", change.id()).addRow("State", formatState(change));
+        if (isInOtherQueue(change.queue())) {
+            fields.addRow("Queue", change.queue());
+        }
         if (!change.title().isEmpty()) {
             fields.addRow("Title", change.title());
         }
-        fields.addRow("Author", change.author())
-                .addRow("Submitter", change.submitter())
-                .addRow("Accepted", Instant.ofEpochSecond(change.acceptedAtMs() / 1000))
+        fields.addRow("Author", change.author()).addRow("Submitter", change.submitter());
+        if (change.qualifiedAtMs() != null) {
+            fields.addRow("Qualified", Instant.ofEpochSecond(change.qualifiedAtMs() / 1000));
+        }
+        fields.addRow("Accepted", Instant.ofEpochSecond(change.acceptedAtMs() / 1000))
                 .addRow("Targets", formatList(change.targets(), MAX_FIELD_VALUES));
         BranchDetail branch = change.branch();
         if (branch != null) {
@@ -81,11 +89,21 @@ final class ChangePrinter {
             createBuildTable(change).printRows(writer);
         }
         for (BuildDetail build : change.builds()) {
+            if (build.members() != null) {
+                writer.println(TerminalText.sanitizeText("The members of " + build.id() + " are "
+                        + formatList(build.members(), MAX_FIELD_VALUES) + "."));
+            }
+            for (ReusedPass pass : Objects.<List<ReusedPass>>requireNonNullElse(build.reusedPasses(), List.of())) {
+                writer.println(TerminalText.sanitizeText((pass.job() == null ? "Build " : "Job " + pass.job() + " of ")
+                        + build.id() + " skips " + formatList(pass.targets(), MAX_FIELD_VALUES) + ", which passed in "
+                        + pass.build() + " with the same changes."));
+            }
             if (build.hintedChanges() != null) {
                 writer.println(TerminalText.sanitizeText("The errors of " + build.id() + " point to "
                         + formatList(build.hintedChanges(), MAX_FIELD_VALUES) + "."));
             }
         }
+        FailedTestPrinter.printTests(change.builds(), writer);
     }
 
     void printChanges(ChangePage page) {
@@ -94,14 +112,19 @@ final class ChangePrinter {
                 writer.println("No changes.");
                 return;
             }
-            Table table = new Table("ID", "STATE", "TIME IN QUEUE", "DEPENDENCIES", "BUILDS", "AUTHOR", "TITLE");
+            Table table =
+                    new Table("ID", "QUEUE", "STATE", "TIME IN QUEUE", "DEPENDENCIES", "BUILDS", "AUTHOR", "TITLE");
+            if (page.changes().stream().noneMatch(change -> isInOtherQueue(change.queue()))) {
+                table.hideColumn("QUEUE");
+            }
             for (ChangeSummary change : page.changes()) {
                 boolean isFinal = change.state().isFinal();
                 table.addRow(
                         change.id(),
+                        change.queue(),
                         (change.holdReason() == null ? formatEnum(change.state()) : "held")
-                                + (change.urgent() ? ", urgent" : ""),
-                        formatInterval(change.acceptedAtMs(), change.resolvedAtMs()),
+                                + formatPriority(change.urgent(), change.priority()),
+                        formatInterval(change.computeStartMs(), change.resolvedAtMs()),
                         isFinal ? null : change.dependencyCount(),
                         isFinal ? null : change.runningBuildCount(),
                         change.author(),
@@ -143,15 +166,26 @@ final class ChangePrinter {
     }
 
     private String formatState(ChangeDetail change) {
-        String duration = formatInterval(change.acceptedAtMs(), change.resolvedAtMs());
+        String duration = formatInterval(change.computeStartMs(), change.resolvedAtMs());
         VerdictDetail verdict = change.verdict();
         if (verdict == null) {
-            return formatEnum(change.state()) + " for " + duration + (change.urgent() ? ", urgent" : "")
+            return formatEnum(change.state()) + " for " + duration + formatPriority(change.urgent(), change.priority())
                     + (change.holdReason() == null
                             ? ""
                             : ", held because " + change.holdReason().getDescription());
         }
         return formatEnum(change.state()) + " after " + duration + ": " + verdict.describeOutcome();
+    }
+
+    private static boolean isInOtherQueue(@Nullable String queue) {
+        return queue != null && !queue.equals(QueueNames.DEFAULT);
+    }
+
+    private static String formatPriority(boolean isUrgent, @Nullable ChangePriority priority) {
+        if (isUrgent) {
+            return ", urgent";
+        }
+        return priority == ChangePriority.LOW ? ", low priority" : "";
     }
 
     private String formatInterval(long startMs, @Nullable Long endMs) {

@@ -7,6 +7,7 @@ import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OptionChecks;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.QueueSelectionOptions;
 import io.mergeq.cli.Table;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
@@ -28,6 +29,9 @@ public final class ControlsCommand implements Callable<Integer> {
     private @Nullable Long cursor;
 
     @Mixin
+    private QueueSelectionOptions queues = new QueueSelectionOptions();
+
+    @Mixin
     private ClientOptions clientOptions = new ClientOptions();
 
     @Mixin
@@ -36,7 +40,11 @@ public final class ControlsCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         OptionChecks.checkRange("--limit", limit, 1, ApiLimits.MAX_CHANGE_PAGE_SIZE);
-        ControlPage page = clientOptions.createClient().getControls().listControls(cursor, limit);
+        ControlPage page = clientOptions
+                .createClient()
+                .forQueue(queues.getName())
+                .getControls()
+                .listControls(cursor, limit);
         output.printResponse(page, writer -> printTable(page, writer));
         return ExitStatus.SUCCESS;
     }

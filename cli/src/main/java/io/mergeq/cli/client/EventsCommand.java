@@ -6,15 +6,18 @@ import io.mergeq.api.ApiJson;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.EventPage;
 import io.mergeq.api.client.QueueClient;
-import io.mergeq.api.events.LogEntry;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OptionChecks;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.QueueSelectionOptions;
 import io.mergeq.cli.TerminalText;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,6 +27,9 @@ import picocli.CommandLine.Option;
 @Command(name = "events", description = "Print the event log, one event per line, each with its cursor.")
 public final class EventsCommand implements Callable<Integer> {
     private static final int DEFAULT_EVENT_COUNT = 20;
+    /** The ranges of the log that are searched for the latest events of the selected queues. */
+    private static final List<Integer> SEARCH_DEPTHS = List.of(DEFAULT_EVENT_COUNT, 1_000, 20_000);
+
     private static final int PAGE_SIZE = 1_000;
     private static final Duration POLL_WAIT = Duration.ofSeconds(2);
 
@@ -39,6 +45,9 @@ public final class EventsCommand implements Callable<Integer> {
     private boolean follow;
 
     @Mixin
+    private QueueSelectionOptions queues = new QueueSelectionOptions();
+
+    @Mixin
     private ClientOptions clientOptions = new ClientOptions();
 
     @Mixin
@@ -46,7 +55,7 @@ public final class EventsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        QueueClient client = clientOptions.createClient();
+        QueueClient client = clientOptions.createClient().forQueue(queues.getName());
         long lastCursor = client.getQueueSummary().eventCursor();
         long cursor = firstCursor == null ? findDefaultCursor(client, lastCursor) : firstCursor;
         OptionChecks.checkRange("--cursor", (double) cursor, 0, (double) lastCursor);
@@ -54,19 +63,20 @@ public final class EventsCommand implements Callable<Integer> {
                 clientOptions::loadConfig, error -> output.getErrorWriter().println(TerminalText.sanitizeText(error)));
         while ((follow || cursor < lastCursor) && !output.getWriter().checkError()) {
             EventPage page = follow
-                    ? follower.sendRequest(createPageRequest(cursor))
-                    : createPageRequest(cursor).apply(client);
-            // Cursors get a new offset in a restore.
-            cursor = page.nextCursor() - page.events().size();
-            for (LogEntry entry : page.events()) {
-                output.getWriter().println(formatEvent(++cursor, entry.toJson()));
+                    ? follower.sendRequest(createPageRequest(cursor, POLL_WAIT))
+                    : createPageRequest(cursor, Duration.ZERO).apply(client);
+            for (int index = 0; index < page.events().size(); index++) {
+                output.getWriter()
+                        .println(formatEvent(
+                                page.getCursor(index), page.events().get(index).toJson()));
             }
+            cursor = page.nextCursor();
         }
         return ExitStatus.SUCCESS;
     }
 
-    private static Function<QueueClient, EventPage> createPageRequest(long cursor) {
-        return client -> client.getEvents(cursor, PAGE_SIZE, POLL_WAIT);
+    private Function<QueueClient, EventPage> createPageRequest(long cursor, Duration wait) {
+        return client -> client.forQueue(queues.getName()).getEvents(cursor, PAGE_SIZE, wait);
     }
 
     private String formatEvent(long cursor, ObjectNode event) {
@@ -78,16 +88,39 @@ public final class EventsCommand implements Callable<Integer> {
     }
 
     private static long findDefaultCursor(QueueClient client, long lastCursor) {
-        long cursor = Math.max(0, lastCursor - DEFAULT_EVENT_COUNT);
+        List<Long> cursors = List.of();
+        for (int depth : SEARCH_DEPTHS) {
+            cursors = listCursors(client, Math.max(0, lastCursor - depth), lastCursor);
+            if (cursors.size() >= DEFAULT_EVENT_COUNT || depth >= lastCursor) {
+                break;
+            }
+        }
+        return cursors.isEmpty() ? lastCursor : cursors.get(Math.max(0, cursors.size() - DEFAULT_EVENT_COUNT)) - 1;
+    }
+
+    /** Returns the cursors of the selected events after {@code startCursor}, up to {@code endCursor}. */
+    private static List<Long> listCursors(QueueClient client, long startCursor, long endCursor) {
+        List<Long> cursors = new ArrayList<>();
+        for (long cursor = startCursor; cursor < endCursor; ) {
+            EventPage page = readPage(client, cursor);
+            IntStream.range(0, page.events().size())
+                    .mapToObj(page::getCursor)
+                    .filter(each -> each <= endCursor)
+                    .forEach(cursors::add);
+            cursor = page.nextCursor();
+        }
+        return cursors;
+    }
+
+    private static EventPage readPage(QueueClient client, long cursor) {
         try {
-            client.getEvents(cursor, 1, Duration.ZERO);
-            return cursor;
+            return client.getEvents(cursor, PAGE_SIZE, Duration.ZERO);
         } catch (ApiException e) {
             if (e.getCode() != ErrorCode.CURSOR_EXPIRED) {
                 throw e;
             }
-            // The cursors of a restored log start above 0, and this log has fewer events than the default count.
-            return 0;
+            // The cursors of a restored log start above 0, and this log has fewer events than were requested.
+            return client.getEvents(0, PAGE_SIZE, Duration.ZERO);
         }
     }
 }

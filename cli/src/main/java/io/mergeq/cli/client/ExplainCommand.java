@@ -1,7 +1,9 @@
 package io.mergeq.cli.client;
 
 import io.mergeq.api.ChangeExplanation;
+import io.mergeq.api.JobDetail;
 import io.mergeq.api.VerdictDetail;
+import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
@@ -10,7 +12,10 @@ import io.mergeq.cli.TerminalText;
 import java.io.PrintWriter;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,7 +68,17 @@ public final class ExplainCommand implements Callable<Integer> {
                 fields.addRow("May conflict with", String.join(", ", verdict.conflictCandidates()));
             }
             if (verdict.build() != null && explanation.change().branch() != null) {
-                fields.addRow("Log", "mergeq logs --build " + verdict.build());
+                fields.addRow(
+                        "Log",
+                        explanation.change().builds().stream()
+                                .filter(build -> build.id().equals(verdict.build()))
+                                .flatMap(
+                                        build -> Stream.ofNullable(build.jobs()).flatMap(List::stream))
+                                .filter(job -> job.state() == JobDetail.State.FAILED && StatusMapper.runsOnTeamCi(job))
+                                .findFirst()
+                                .map(job -> Objects.requireNonNullElse(
+                                        job.jobUrl(), "on the team's CI, which gave no link"))
+                                .orElse("mergeq logs --build " + verdict.build()));
             }
         }
     }

@@ -10,6 +10,7 @@ import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OptionChecks;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.QueueSelectionOptions;
 import java.time.Clock;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,6 +46,9 @@ public final class ListCommand implements Callable<Integer> {
     private @Nullable String cursor;
 
     @Mixin
+    private QueueSelectionOptions queues = new QueueSelectionOptions();
+
+    @Mixin
     private ClientOptions clientOptions = new ClientOptions();
 
     @Mixin
@@ -53,7 +57,7 @@ public final class ListCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         OptionChecks.checkRange("--limit", limit, 1, Integer.MAX_VALUE);
-        QueueClient client = clientOptions.createClient();
+        QueueClient client = clientOptions.createClient().forQueue(queues.getName());
         ChangeFilter filter = new ChangeFilter(state, author, target);
         // A change that becomes final between two pages is in both. Its later row replaces the earlier one.
         Map<String, ChangeSummary> changesById = new LinkedHashMap<>();

@@ -8,6 +8,7 @@ import io.mergeq.api.ErrorCode;
 import io.mergeq.api.JobDetail;
 import io.mergeq.api.VerdictDetail;
 import io.mergeq.api.client.QueueClient;
+import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
@@ -73,7 +74,22 @@ public final class LogsCommand implements Callable<Integer> {
             throw new CommandException(ExitStatus.USAGE_ERROR, "a change ID or --build is required");
         }
         QueueClient client = clientOptions.createClient();
-        String selected = id == null ? Objects.requireNonNull(build) : selectRun(readChange(client, id));
+        ChangeDetail change = id == null ? null : readChange(client, id);
+        String selected = change == null ? Objects.requireNonNull(build) : selectRun(change);
+        Optional<JobDetail> ciJob = Stream.ofNullable(change)
+                .flatMap(present -> present.builds().stream())
+                .flatMap(candidate -> Stream.ofNullable(candidate.jobs()).flatMap(List::stream))
+                .filter(candidate -> selected.equals(candidate.run()) && StatusMapper.runsOnTeamCi(candidate))
+                .findFirst();
+        if (ciJob.isPresent()) {
+            String url = ciJob.get().jobUrl();
+            String text = "The log of run " + selected + " is on the team's CI"
+                    + (url == null ? ", which has given no link to it." : ": " + url) + "\n";
+            output.printResult(
+                    new BuildLog(selected, text, text.length(), true),
+                    writer -> writer.print(TerminalText.sanitizeLog(text)));
+            return ExitStatus.SUCCESS;
+        }
         String partialLine = "";
         for (long offset = 0; !output.getWriter().checkError(); Thread.sleep(POLL_INTERVAL_MS)) {
             BuildLog log = client.getBuildLog(selected, offset);

@@ -4,6 +4,7 @@ import io.mergeq.api.ApiJson;
 import io.mergeq.api.FaultStatus;
 import io.mergeq.api.HealthProblem;
 import io.mergeq.api.MainlineStatus;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
@@ -28,7 +29,10 @@ record QueuePrinter(OutputOptions output, Clock clock) {
                 .addRow(
                         "Builds",
                         queue.runningBuildCount() + " running, " + queue.cancellingBuildCount() + " cancelling, budget "
-                                + formatBudget(queue))
+                                + formatBudget(queue)
+                                + (hasOtherQueues(queue)
+                                        ? "; " + queue.queueSlotCount() + " of them in " + queue.queue()
+                                        : ""))
                 .addRow(
                         "Workers",
                         queue.workerCount() + " with " + queue.workerSlotCount() + " slots"
@@ -36,6 +40,12 @@ record QueuePrinter(OutputOptions output, Clock clock) {
                                         ? ""
                                         : ", " + queue.quarantinedWorkerCount()
                                                 + " quarantined: see 'mergeq workers'"));
+        if (hasOtherQueues(queue) || (QueueNames.ALL.equals(queue.queue()) && queue.queueCount() != null)) {
+            fields.addRow(
+                    "Queue",
+                    (QueueNames.ALL.equals(queue.queue()) ? "all" : queue.queue() + ", one of") + " "
+                            + queue.queueCount() + ": see 'mergeq queue list'");
+        }
         QueueSummary.Pause pause = queue.landingPause();
         if (pause != null) {
             fields.addRow(
@@ -44,10 +54,19 @@ record QueuePrinter(OutputOptions output, Clock clock) {
                             + TerminalText.formatDuration(clock.millis() - pause.pausedAtMs()) + " by " + pause.actor()
                             + ": " + pause.reason());
         }
+        if (queue.unconfirmedCount() > 0) {
+            fields.addRow(
+                    "Unconfirmed",
+                    queue.unconfirmedCount() + " held since a restore or a recovery, which may have lost cancellations:"
+                            + " run 'mergeq confirm' or 'mergeq cancel'");
+        }
         for (HealthProblem problem : queue.problems()) {
             fields.addRow(
                     "Problem",
                     "for " + TerminalText.formatDuration(clock.millis() - problem.sinceMs()) + ", "
+                            + (problem.queue() == null || problem.queue().equals(queue.queue())
+                                    ? ""
+                                    : "in " + problem.queue() + ", ")
                             + problem.message());
         }
         FaultStatus outage = queue.outage();
@@ -62,6 +81,12 @@ record QueuePrinter(OutputOptions output, Clock clock) {
             addMainlineRows(fields, queue.mainline());
         }
         return fields;
+    }
+
+    private static boolean hasOtherQueues(QueueSummary queue) {
+        return queue.queueCount() != null
+                && !QueueNames.ALL.equals(queue.queue())
+                && (queue.queueCount() > 1 || !QueueNames.DEFAULT.equals(queue.queue()));
     }
 
     private static String formatBudget(QueueSummary queue) {

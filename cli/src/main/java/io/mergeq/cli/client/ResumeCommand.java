@@ -1,14 +1,30 @@
 package io.mergeq.cli.client;
 
+import io.mergeq.api.QueueDetail;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.QueueSelectionOptions;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 /** {@code mergeq resume}. */
 @Command(name = "resume", description = "Resume landing after a pause.")
 public final class ResumeCommand extends AbstractControlCommand {
+    @Mixin
+    private QueueSelectionOptions queues = new QueueSelectionOptions();
+
     @Override
     QueueSummary applyControl(QueueClient client) {
-        return client.getControls().resumeLanding();
+        QueueSummary summary = client.forQueue(queues.getName()).getControls().resumeLanding();
+        if (queues.getName().equals(QueueNames.ALL)) {
+            client.getQueues().listQueues().queues().stream()
+                    .filter(queue -> queue.conditions().contains(QueueDetail.Condition.PAUSED))
+                    .forEach(queue -> getErrorWriter()
+                            .printf(
+                                    "Queue %1$s stays paused until you run 'mergeq resume --queue %1$s'.%n",
+                                    queue.name()));
+        }
+        return summary;
     }
 }

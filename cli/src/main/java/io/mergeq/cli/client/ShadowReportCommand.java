@@ -9,6 +9,7 @@ import io.mergeq.api.VerdictDetail;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.QueueOption;
 import io.mergeq.cli.Table;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -26,6 +27,9 @@ public final class ShadowReportCommand implements Callable<Integer> {
     private boolean listsAll;
 
     @Mixin
+    private QueueOption queueOption = new QueueOption();
+
+    @Mixin
     private ClientOptions clientOptions = new ClientOptions();
 
     @Mixin
@@ -33,7 +37,8 @@ public final class ShadowReportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        ShadowReport report = clientOptions.createClient().getShadowReport();
+        ShadowReport report =
+                clientOptions.createClient().forQueue(queueOption.getName()).getShadowReport();
         output.printResponse(report, writer -> printReport(report, writer));
         return ExitStatus.SUCCESS;
     }

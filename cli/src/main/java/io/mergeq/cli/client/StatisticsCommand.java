@@ -9,6 +9,7 @@ import io.mergeq.cli.CommandException;
 import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.QueueOption;
 import io.mergeq.cli.Table;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -39,6 +40,9 @@ public final class StatisticsCommand implements Callable<Integer> {
     private @Nullable Long untilMs;
 
     @Mixin
+    private QueueOption queueOption = new QueueOption();
+
+    @Mixin
     private ClientOptions clientOptions = new ClientOptions();
 
     @Mixin
@@ -49,7 +53,8 @@ public final class StatisticsCommand implements Callable<Integer> {
         if (sinceMs != null && untilMs != null && untilMs < sinceMs) {
             throw new CommandException(ExitStatus.USAGE_ERROR, "--until must not precede --since");
         }
-        QueueStatistics statistics = clientOptions.createClient().getStatistics(sinceMs, untilMs);
+        QueueStatistics statistics =
+                clientOptions.createClient().forQueue(queueOption.getName()).getStatistics(sinceMs, untilMs);
         output.printResponse(statistics, writer -> printTables(statistics, writer));
         return ExitStatus.SUCCESS;
     }

@@ -7,6 +7,7 @@ import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.QueueSelectionOptions;
 import java.time.Clock;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ public final class StatusCommand implements Callable<Integer> {
     private @Nullable String id;
 
     @Mixin
+    private QueueSelectionOptions queues = new QueueSelectionOptions();
+
+    @Mixin
     private ClientOptions clientOptions = new ClientOptions();
 
     @Mixin
@@ -30,7 +34,7 @@ public final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        QueueClient client = clientOptions.createClient();
+        QueueClient client = clientOptions.createClient().forQueue(queues.getName());
         ChangePrinter printer = new ChangePrinter(output, Clock.systemUTC());
         if (id != null) {
             printer.printChange(client.getChange(id));

@@ -3,6 +3,7 @@ package io.mergeq.cli.client;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.ChangeDetail;
+import io.mergeq.api.ChangePriority;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
@@ -11,7 +12,10 @@ import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.QueueOption;
+import io.mergeq.cli.TerminalText;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -42,8 +46,11 @@ public final class SubmitCommand implements Callable<Integer> {
     @Option(
             names = "--ref",
             paramLabel = "BRANCH",
-            description = "The branch to land, as pushed to the cluster's repository.")
+            description = "The branch to land, as pushed to the queue's repository.")
     private @Nullable String ref;
+
+    @Mixin
+    private QueueOption queueOption = new QueueOption();
 
     @Option(
             names = "--expected-commit",
@@ -64,6 +71,12 @@ public final class SubmitCommand implements Callable<Integer> {
             description =
                     "The change's id. Submitting the same id and content again has no effect. Default: a random id.")
     private @Nullable String id;
+
+    @Option(
+            names = "--priority",
+            paramLabel = "PRIORITY",
+            description = "normal or low. A change of low priority uses the slots that others leave. Default: normal.")
+    private ChangePriority priority = ChangePriority.NORMAL;
 
     @Option(names = "--title", paramLabel = "TEXT", description = "A description of the change.")
     private @Nullable String title;
@@ -97,7 +110,24 @@ public final class SubmitCommand implements Callable<Integer> {
         String changeId = Objects.requireNonNullElseGet(id, SubmitCommand::generateId);
         Function<QueueClient, SubmitResponse> submission = createSubmission(changeId);
         QueueClient client = clientOptions.createClient();
-        SubmitResponse response = submitChange(client, submission, changeId);
+        // The commit identifies the content, whichever clone the command runs in.
+        String queue = ref == null || expectedCommit != null
+                ? queueOption.getName()
+                : QueueChooser.chooseQueue(
+                        LocalClone.openClone(Path.of("")), client.getQueues(), queueOption.findName(), ref);
+        if (!queue.equals(queueOption.getName())) {
+            output.getErrorWriter()
+                    .println(TerminalText.sanitizeText(
+                            "Submitting to queue " + queue + ", which serves this clone's repository"));
+        }
+        SubmitResponse response = submitChange(client.forQueue(queue), submission, changeId);
+        if (spec.commandLine().getParseResult().hasMatchedOption("--priority")
+                && (client.getChange(response.id()).priority() == ChangePriority.LOW)
+                        != (priority == ChangePriority.LOW)) {
+            output.getErrorWriter()
+                    .println("warning: change " + response.id() + " does not have the priority " + priority
+                            + ", because it was already submitted or the queue has a rule on its author");
+        }
         if (!waitsForVerdict) {
             output.printResponse(response, writer -> writer.println(response.id()));
             return ExitStatus.SUCCESS;
@@ -107,12 +137,16 @@ public final class SubmitCommand implements Callable<Integer> {
         ChangeDetail change =
                 new ChangeFollower(clientOptions::loadConfig, errors::println).awaitVerdict(response.id());
         new ChangePrinter(output, Clock.systemUTC()).printVerdict(change);
-        return change.state() == ChangeState.LANDED ? ExitStatus.SUCCESS : ExitStatus.NEGATIVE_RESULT;
+        boolean isLost =
+                Boolean.TRUE.equals(Objects.requireNonNull(change.verdict()).lost());
+        return change.state() == ChangeState.LANDED && !isLost ? ExitStatus.SUCCESS : ExitStatus.NEGATIVE_RESULT;
     }
 
     private Function<QueueClient, SubmitResponse> createSubmission(String changeId) {
+        // A coordinator of release 0.5 refuses the field.
+        ChangePriority sentPriority = priority == ChangePriority.NORMAL ? null : priority;
         if (ref != null) {
-            BranchSubmitRequest request = new BranchSubmitRequest(changeId, ref, expectedCommit);
+            BranchSubmitRequest request = new BranchSubmitRequest(changeId, ref, expectedCommit, sentPriority);
             return client -> client.submitBranch(request);
         }
         List<String> targetNames = targets.stream().map(String::strip).toList();
@@ -126,7 +160,8 @@ public final class SubmitCommand implements Callable<Integer> {
                 targetNames,
                 linesChanged,
                 parent,
-                simulation.createSimulation(changeId, targetNames));
+                simulation.createSimulation(changeId, targetNames),
+                sentPriority);
         return client -> client.submitChange(request);
     }
 

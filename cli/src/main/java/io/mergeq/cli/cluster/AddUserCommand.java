@@ -10,6 +10,8 @@ import io.mergeq.config.User;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +33,14 @@ final class AddUserCommand implements Callable<Integer> {
             description = "One of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
     private Role role = Role.SUBMITTER;
 
+    @Option(
+            names = "--repository",
+            paramLabel = "URL",
+            converter = Converters.GrantedRepository.class,
+            description =
+                    "A repository whose queues a submitter or reporter may use; repeatable. It may end with *. Default: 'default', the cluster's own.")
+    private List<String> repositories = new ArrayList<>();
+
     @Parameters(paramLabel = "NAME", converter = Converters.Name.class, description = "The user's name.")
     private String name = "";
 
@@ -49,7 +59,11 @@ final class AddUserCommand implements Callable<Integer> {
             file = ClusterDirectory.writeClientConfig(
                     new ClientConfig(template.urls(), token, template.tls()),
                     directory.root().resolve("users").resolve(name));
-            editor.putUser(new User(name, role, token.computeHash()));
+            editor.putUser(new User(
+                    name,
+                    role,
+                    token.computeHash(),
+                    repositories.isEmpty() ? User.DEFAULT_REPOSITORIES : repositories));
         }
         output.printResult(
                 new Result(name, role.toString(), file.toString()),

@@ -30,7 +30,6 @@ import java.util.stream.Stream;
 
 /** A directory with the administrator's {@code client.yaml} and one self-contained subdirectory per node. */
 public record ClusterDirectory(Path root) {
-    private static final String DATA_DIRECTORY_NAME = "data";
     private static final String WORKER_TEMPLATE_NAME = "worker";
     private static final String AGENT_NAME = "ci";
 
@@ -40,6 +39,10 @@ public record ClusterDirectory(Path root) {
 
     public Path getClientConfigFile() {
         return root.resolve(ClientOptions.CONFIG_FILE_NAME);
+    }
+
+    static Path getDefaultDataDirectory(Path nodeDirectory) {
+        return nodeDirectory.resolve("data");
     }
 
     /** Returns the directories {@code ROLE-1}, {@code ROLE-2} and so on, in that order. */
@@ -123,7 +126,7 @@ public record ClusterDirectory(Path root) {
             String name = NodeRole.WORKER + "-" + number;
             Path directory = root.resolve(name);
             definition
-                    .createWorkerConfig(name, slots, directory.resolve(DATA_DIRECTORY_NAME))
+                    .createWorkerConfig(name, slots, getDefaultDataDirectory(directory))
                     .save(NodeRole.WORKER.getConfigFile(directory));
         }
         writeCluster(definition, slots);
@@ -134,12 +137,12 @@ public record ClusterDirectory(Path root) {
         for (int index = 0; index < definition.peers().size(); index++) {
             Path directory = root.resolve(definition.peers().get(index).id());
             definition
-                    .createCoordinatorConfig(index, directory.resolve(DATA_DIRECTORY_NAME))
+                    .createCoordinatorConfig(index, getDefaultDataDirectory(directory))
                     .save(NodeRole.COORDINATOR.getConfigFile(directory));
         }
         Path workerDirectory = getWorkerTemplateDirectory();
         WorkerConfig worker = definition.createWorkerConfig(
-                WORKER_TEMPLATE_NAME, workerSlots, workerDirectory.resolve(DATA_DIRECTORY_NAME));
+                WORKER_TEMPLATE_NAME, workerSlots, getDefaultDataDirectory(workerDirectory));
         relocateWorker(
                         worker.withIdentity(
                                 AGENT_NAME, definition.createToken(WorkerCredential.Kind.AGENT, AGENT_NAME)),
@@ -214,8 +217,7 @@ public record ClusterDirectory(Path root) {
     }
 
     private static WorkerConfig relocateWorker(WorkerConfig config, Path directory) throws IOException {
-        return config.withTls(copyTls(config.tls(), directory))
-                .withDataDirectory(directory.resolve(DATA_DIRECTORY_NAME));
+        return config.withTls(copyTls(config.tls(), directory)).withDataDirectory(getDefaultDataDirectory(directory));
     }
 
     /** Writes {@code config} and its trusted certificate to {@code directory}, and returns the configuration file. */

@@ -21,9 +21,10 @@ final class ClusterDownCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         ClusterDirectory directory = directoryOption.requireCluster();
         try (FileChannel unused = directory.acquireLock()) {
-            LocalCluster cluster = LocalCluster.load(directory);
-            cluster.stopAllNodes();
-            cluster.inspectNodes().printReport(output);
+            new ClusterStopper(directory)
+                    .stopAllNodes(
+                            error -> output.getErrorWriter().println("Repair this before the next start: " + error))
+                    .printReport(output);
         }
         return ExitStatus.SUCCESS;
     }

@@ -34,6 +34,14 @@ final class ClusterOptions {
     Optional<Integer> budget = Optional.empty();
 
     @Option(
+            names = "--max-group-size",
+            paramLabel = "N",
+            converter = Converters.PositiveInt.class,
+            description = "The most changes that one build may land; 1 turns groups off. Default: "
+                    + ClusterDefinition.DEFAULT_MAX_GROUP_SIZE + ".")
+    Optional<Integer> maxGroupSize = Optional.empty();
+
+    @Option(
             names = "--policy",
             paramLabel = "NAME",
             converter = Converters.PolicyName.class,
@@ -58,7 +66,8 @@ final class ClusterOptions {
         launcherFile.ifPresent(LauncherConfig::load);
         try {
             return repository.addRepository(
-                    ClusterDefinition.create(hosts, firstPort, budget.orElse(defaultBudget), policy));
+                    ClusterDefinition.create(hosts, firstPort, budget.orElse(defaultBudget), policy)
+                            .withMaxGroupSize(maxGroupSize.orElse(ClusterDefinition.DEFAULT_MAX_GROUP_SIZE)));
         } catch (IllegalArgumentException e) {
             throw new CommandException(
                     ExitStatus.USAGE_ERROR, "--base-port " + firstPort + " is too high: " + e.getMessage(), e);

@@ -3,14 +3,20 @@ package io.mergeq.cli.cluster;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.node.ProcessLock;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.coordinator.CoordinatorStorage;
+import io.mergeq.coordinator.RestoredFence;
 import io.mergeq.coordinator.backup.RestoredQueue;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.git.GitException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +33,8 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
      * @param mainlineCommit the last commit of the mainline that the backup knows; null without a repository
      * @param archivedDirectories the previous state of the coordinators
      * @param stateDirectory holds the restored state, and must be the data directory of {@code stateCoordinator}
+     * @param fenceRefs the refs on the remote that now keep the old cluster from landing on the default queue's branch
+     * @param fenceErrors why the fence of each of these other queues could not be taken
      */
     record Report(
             String clusterId,
@@ -38,12 +46,35 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
             long fundingDelayMs,
             List<String> archivedDirectories,
             String stateCoordinator,
-            String stateDirectory) {}
+            String stateDirectory,
+            List<String> fenceRefs,
+            List<FenceError> fenceErrors,
+            int queueCount,
+            List<ReplacedPause> replacedPauses) {}
 
-    Report restoreBackup(Path archive) throws IOException {
+    /** A pause of the backup, which ends together with that of the restore. */
+    record ReplacedPause(String queue, String actor, String reason) {}
+
+    record FenceError(String queue, String message) {}
+
+    /** What happens to the queues of the repositories other than {@code repository.url}. */
+    enum OtherRepositories {
+        KEEP,
+        REMOVE
+    }
+
+    /** Without {@code otherRepositories}, it keeps them if {@code repository.url} is that of the backup, and otherwise throws. */
+    Report restoreBackup(Path archive, @Nullable OtherRepositories otherRepositories) throws IOException {
         requireStoppedNodes();
         try (RestoredQueue queue =
                 RestoredQueue.loadBackup(archive, loadCoordinators().get(0))) {
+            if (otherRepositories == null) {
+                requireUnambiguousRepositories(queue);
+            } else if (otherRepositories == OtherRepositories.REMOVE) {
+                queue.removeOtherRepositories();
+            }
+            List<String> fenceRefs = takeFences(queue);
+            List<FenceError> fenceErrors = takeOtherFences(queue);
             replaceClusterId(CoordinatorConfig.createRestoredClusterId(
                     queue.getMetadata().clusterId()));
             List<CoordinatorConfig> coordinators = loadCoordinators();
@@ -56,11 +87,14 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
             }
             // Coordinators of different machines can have the same data directory, so all are archived first.
             CoordinatorStorage.createStorage(first, queue.getStore());
+            Collection<QueueView> queues =
+                    queue.getStore().getView().getCluster().getQueues();
             return new Report(
                     first.clusterId(),
                     queue.getBackupTimeMs(),
                     queue.getStore().getView().getMainline().getCommit(),
-                    queue.getStore().getView().getPendingAndHeldChanges().stream()
+                    queues.stream()
+                            .flatMap(view -> view.getPendingAndHeldChanges().stream())
                             .map(change -> change.getId().value())
                             .toList(),
                     queue.getMetadata().finalChangeCount(),
@@ -68,7 +102,52 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
                     queue.getLeaseMs() + first.timings().leaseMargin().toMillis(),
                     archivedDirectories,
                     first.nodeId(),
-                    first.dataDirectory().toString());
+                    first.dataDirectory().toString(),
+                    fenceRefs,
+                    fenceErrors,
+                    queues.size(),
+                    queue.getReplacedPauses().entrySet().stream()
+                            .map(pause -> new ReplacedPause(
+                                    pause.getKey().value(),
+                                    pause.getValue().actor(),
+                                    pause.getValue().reason()))
+                            .toList());
+        }
+    }
+
+    private List<String> takeFences(RestoredQueue queue) throws IOException {
+        try {
+            return RestoredFence.takeFences(queue, loadCoordinators().get(0), clock);
+        } catch (GitException | CodeHostException e) {
+            throw new CommandException(
+                    ExitStatus.UNAVAILABLE,
+                    "nothing was restored, because the fence could not be taken, and the old cluster could still land: "
+                            + e.getMessage()
+                            + "\nThis machine must be able to push to repository.url. If the old cluster had a code host,"
+                            + " run 'mergeq connect' on a new directory first.",
+                    e);
+        }
+    }
+
+    private List<FenceError> takeOtherFences(RestoredQueue queue) throws IOException {
+        Path configFile = NodeRole.COORDINATOR.getConfigFile(
+                directory.listNodeDirectories(NodeRole.COORDINATOR).get(0));
+        return RestoredFence.takeOtherFences(queue, loadCoordinators().get(0), configFile, clock).entrySet().stream()
+                .map(error -> new FenceError(error.getKey(), error.getValue()))
+                .toList();
+    }
+
+    /** The test of a backup names a copy in {@code repository.url}, but the other queues still name the real repositories. */
+    private void requireUnambiguousRepositories(RestoredQueue queue) throws IOException {
+        List<QueueName> names = queue.listQueuesOfOtherRepositories();
+        if (!names.isEmpty()
+                && !queue.getMetadata().hasSameRepository(loadCoordinators().get(0))) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR,
+                    "nothing was restored, because repository.url differs from that of the backup, but " + names.size()
+                            + " of its queues, such as " + names.get(0)
+                            + ", name other repositories, where a running cluster may land."
+                            + "\nTo test the backup, add --other-repositories remove. To replace the old cluster, add --other-repositories keep.");
         }
     }
 

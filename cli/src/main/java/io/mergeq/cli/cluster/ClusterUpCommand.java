@@ -50,8 +50,10 @@ final class ClusterUpCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         validateCounts();
         ClusterDirectory directory = directoryOption.getDirectory();
+        boolean isNew;
         try (FileChannel unused = directory.acquireLock()) {
-            if (!directory.containsCluster()) {
+            isNew = !directory.containsCluster();
+            if (isNew) {
                 createCluster(directory);
             }
             LocalCluster cluster = LocalCluster.load(directoryOption.requireCluster());
@@ -64,6 +66,12 @@ final class ClusterUpCommand implements Callable<Integer> {
                     .printf(
                             "%nFor client commands, set --config or MERGEQ_CONFIG to %s%n",
                             directory.getClientConfigFile());
+        }
+        if (!output.isJson()
+                && isNew
+                && options.repository.url.isPresent()
+                && options.repository.buildCommand.isEmpty()) {
+            output.getWriter().printf("%nTo build on the team's CI, run 'mergeq connect' with --ci-check.%n");
         }
         if (!output.isJson()) {
             output.getWriter().printf("%nFor the web page, open the URL that 'mergeq web' prints.%n");
@@ -87,7 +95,13 @@ final class ClusterUpCommand implements Callable<Integer> {
                 ? ClusterOptions.DEFAULT_BASE_PORT
                 : LoopbackPorts.findFreeRange(portCount));
         boolean hasRepository = options.repository.url.isPresent();
-        if (hasRepository) {
+        boolean hasBuildCommand = options.repository.buildCommand.isPresent();
+        if (hasRepository && !hasBuildCommand && !workerCount.equals(Optional.of(0))) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR,
+                    "--repository requires --build-command, or --workers 0 if the team's CI runs the builds");
+        }
+        if (hasRepository && (hasBuildCommand || options.repository.targetCommand.isPresent())) {
             options.repository.sandbox.requireAvailableSandbox();
         }
         ClusterDefinition definition = options.createDefinition(

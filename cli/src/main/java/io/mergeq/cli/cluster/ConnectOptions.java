@@ -4,6 +4,7 @@ import io.mergeq.cli.CommandException;
 import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.codehost.github.GitHubHost;
+import io.mergeq.config.CiConfig;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CodeHostCredentials;
 import io.mergeq.config.CoordinatorConfig;
@@ -18,10 +19,12 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -107,28 +110,49 @@ final class ConnectOptions {
             description = "The team whose members sign in as administrators.")
     private Optional<String> administratorTeam = Optional.empty();
 
-    /** Returns the repository of {@code coordinator} with these options applied. */
-    RepositoryConfig applyOptions(CoordinatorConfig coordinator) {
-        RepositoryConfig repository = coordinator
-                .repository()
-                .orElseThrow(
-                        () -> createUsageError("this cluster simulates builds; create one with --repository first"));
+    @Mixin
+    private CiOptions ci = new CiOptions();
+
+    /** Returns {@code stored} with these options applied. A first connection takes its defaults from {@code otherHosts} on the same server. */
+    RepositoryConfig applyOptions(
+            CoordinatorConfig coordinator, RepositoryConfig stored, List<CodeHostConfig> otherHosts) {
+        RepositoryConfig repository = stored.codeHost().isPresent() ? stored : inheritHost(stored, otherHosts);
         CodeHostConfig codeHost = createCodeHost(
                 repository, coordinator.getHttpUrl(coordinator.peers().get(0)));
-        return repository.withCodeHost(codeHost, createLanding(repository, codeHost.type()));
+        Optional<CiConfig> ciConfig = ci.applyOptions(repository.ci(), codeHost);
+        return repository
+                .withCodeHost(codeHost, createLanding(repository, codeHost.type(), ciConfig))
+                .withCi(ciConfig);
     }
 
     static CodeHostCredentials.AccessToken readToken(String flag, Path file) {
+        return readSecret(flag, file, "the token", CodeHostCredentials.AccessToken::parse);
+    }
+
+    static <T> T readSecret(String flag, Path file, String secretName, Function<String, T> parser) {
         try {
             return parseFlag(
-                            flag + " " + file + ": the token",
+                            flag + " " + file + ": " + secretName,
                             Optional.of(
                                     Files.readString(file).replace("\uFEFF", "").strip()),
-                            CodeHostCredentials.AccessToken::parse)
+                            parser)
                     .orElseThrow();
         } catch (IOException e) {
             throw createUsageError(flag + " cannot be read: " + e);
         }
+    }
+
+    private RepositoryConfig inheritHost(RepositoryConfig repository, List<CodeHostConfig> otherHosts) {
+        Matcher url =
+                REPOSITORY_URL.matcher(webUrl.orElseGet(() -> PushAccessCheck.removeCredentials(repository.url())));
+        return otherHosts.stream()
+                .filter(other ->
+                        url.matches() && url.group(1).equals(other.url().toString()))
+                .findFirst()
+                .map(other -> repository.withCodeHost(
+                        other.inheritFor(url.group(2)),
+                        repository.landing().withMergeMethod(LandingConfig.MergeMethod.MERGE)))
+                .orElse(repository);
     }
 
     private CodeHostConfig createCodeHost(RepositoryConfig repository, URI firstCoordinatorUrl) {
@@ -201,7 +225,8 @@ final class ConnectOptions {
                 .or(() -> tokenFile.map(file -> readToken("--token-file", file)));
     }
 
-    private LandingConfig createLanding(RepositoryConfig repository, CodeHostConfig.Type hostType) {
+    private LandingConfig createLanding(
+            RepositoryConfig repository, CodeHostConfig.Type hostType, Optional<CiConfig> ciConfig) {
         if (signingKey.isPresent() && !Files.isRegularFile(signingKey.get())) {
             throw createUsageError("--signing-key " + signingKey.get() + " is not a file");
         }
@@ -218,10 +243,21 @@ final class ConnectOptions {
                 stored.minPushInterval()
                         .or(() -> Optional.of(GitHubHost.MIN_PUSH_INTERVAL)
                                 .filter(unused -> hostType == CodeHostConfig.Type.GITHUB)),
-                LandingConfig.FENCE_BRANCH_REF);
+                chooseFenceRef(hostType, ciConfig));
     }
 
-    private static <T> Optional<T> parseFlag(String name, Optional<String> text, Function<String, T> parser) {
+    /**
+     * Only a branch can be protected, but Buildbot and Jenkins build every branch in spite of {@code [skip ci]}. GitHub does not
+     * document whether its API shows other refs, on which every write to the host depends.
+     */
+    private static String chooseFenceRef(CodeHostConfig.Type hostType, Optional<CiConfig> ciConfig) {
+        return hostType == CodeHostConfig.Type.GITEA
+                        && ciConfig.filter(config -> !config.usesActions()).isPresent()
+                ? LandingConfig.DEFAULT.fenceRef()
+                : LandingConfig.FENCE_BRANCH_REF;
+    }
+
+    static <T> Optional<T> parseFlag(String name, Optional<String> text, Function<String, T> parser) {
         try {
             return text.map(parser);
         } catch (IllegalArgumentException e) {
@@ -234,7 +270,7 @@ final class ConnectOptions {
                 + (hostType == CodeHostConfig.Type.GITEA ? "--token-file" : "--app-id and --app-private-key"));
     }
 
-    private static CommandException createUsageError(String message) {
+    static CommandException createUsageError(String message) {
         return new CommandException(ExitStatus.USAGE_ERROR, message);
     }
 }

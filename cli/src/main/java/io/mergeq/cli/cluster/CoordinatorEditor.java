@@ -17,6 +17,7 @@ import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.LoopbackPorts;
 import io.mergeq.config.Peer;
 import io.mergeq.config.PrivateFiles;
+import io.mergeq.config.RepositoryCatalog;
 import io.mergeq.config.RevocationsMarker;
 import io.mergeq.config.ServerTls;
 import io.mergeq.config.WorkerConfig;
@@ -187,11 +188,14 @@ final class CoordinatorEditor {
         }
     }
 
-    /** If the configuration is in the data directory, a subdirectory holds settings only if a path in one of its files names it. */
+    /** If the configuration is in the data directory, a subdirectory holds settings only if it is the catalog, or a path in one of its files names it. */
     private static boolean isDataEntry(Path entry) throws IOException {
         Path directory = entry.resolveSibling("");
         if (!Files.isDirectory(entry)) {
             return entry.equals(DirectoryMarker.NODE_DATA.getFile(directory));
+        }
+        if (entry.endsWith(RepositoryCatalog.DIRECTORY_NAME)) {
+            return false;
         }
         Pattern reference = Pattern.compile(
                 "^[^#\\n]*(\\./%1$s\\b|[\\s\"'\\[,]%1$s/)"

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The processes of a cluster on this machine. */
@@ -35,6 +36,10 @@ public final class LocalCluster {
                 nodes.add(LocalNode.load(role, nodeDirectory));
             }
         }
+        return fromNodes(directory, nodes);
+    }
+
+    static LocalCluster fromNodes(ClusterDirectory directory, List<LocalNode> nodes) {
         Multiset<Path> dataDirectories = HashMultiset.create(Lists.transform(nodes, LocalNode::dataDirectory));
         return new LocalCluster(
                 directory,
@@ -61,12 +66,10 @@ public final class LocalCluster {
         return createInspector().inspectCluster();
     }
 
-    /** Stops every node. Workers go first, so that they can still close their sessions. */
-    void stopAllNodes() throws IOException {
+    /** Forgets the restarts that an interrupted command has left to its repetition. */
+    void cancelRestarts() throws IOException {
         Files.deleteIfExists(getRestartFile());
         finishReconfiguration();
-        stopNodes(listNodes(NodeRole.WORKER));
-        stopNodes(listNodes(NodeRole.COORDINATOR));
     }
 
     /**
@@ -135,20 +138,20 @@ public final class LocalCluster {
     }
 
     static void stopNodes(List<LocalNode> selected) {
-        if (!signalAndWait(selected, ProcessHandle::destroy)
-                && !signalAndWait(selected, ProcessHandle::destroyForcibly)) {
+        stopProcesses(() ->
+                selected.stream().flatMap(node -> node.findProcess().stream()).toList());
+    }
+
+    /** Signals the processes that {@code finder} lists, until it lists none. */
+    static void stopProcesses(Supplier<List<ProcessHandle>> finder) {
+        if (!signalAndWait(finder, ProcessHandle::destroy) && !signalAndWait(finder, ProcessHandle::destroyForcibly)) {
             throw new CommandException(
-                    ExitStatus.UNAVAILABLE,
-                    "still running after SIGKILL: "
-                            + selected.stream()
-                                    .filter(LocalNode::isRunning)
-                                    .map(LocalNode::name)
-                                    .toList());
+                    ExitStatus.UNAVAILABLE, "the processes " + finder.get() + " are still running after SIGKILL");
         }
     }
 
-    private static boolean signalAndWait(List<LocalNode> selected, Consumer<ProcessHandle> signal) {
-        selected.forEach(node -> node.findProcess().ifPresent(signal));
-        return Polling.waitUntil(() -> selected.stream().noneMatch(LocalNode::isRunning), STOP_TIMEOUT);
+    private static boolean signalAndWait(Supplier<List<ProcessHandle>> finder, Consumer<ProcessHandle> signal) {
+        finder.get().forEach(signal);
+        return Polling.waitUntil(() -> finder.get().isEmpty(), STOP_TIMEOUT);
     }
 }

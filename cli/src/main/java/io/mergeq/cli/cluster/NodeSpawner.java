@@ -1,9 +1,12 @@
 package io.mergeq.cli.cluster;
 
+import com.google.common.collect.ImmutableList;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.node.NodeRunner;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 
 /** Starts a node through the launcher script, which chooses its JVM flags. */
 public final class NodeSpawner {
@@ -20,18 +23,11 @@ public final class NodeSpawner {
                     ExitStatus.USAGE_ERROR,
                     "nodes can only be started through the mergeq script, which sets mergeq.launcher");
         }
-        NodeRole role = node.getRole();
-        ProcessBuilder builder = new ProcessBuilder(
-                        "sh",
-                        "-c",
-                        DETACH_SCRIPT,
-                        "sh",
-                        launcher,
-                        role.toString(),
-                        "--config",
-                        role.getConfigFile(node.directory()).toString(),
-                        "--log-file",
-                        node.getLogFile().toString())
+        ProcessBuilder builder = new ProcessBuilder(ImmutableList.<String>builder()
+                        .add("sh", "-c", DETACH_SCRIPT, "sh", launcher)
+                        .addAll(listNodeArguments(node.getRole(), node.directory()))
+                        .add("--log-file", node.getLogFile().toString())
+                        .build())
                 .directory(node.directory().toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(node.getConsoleFile().toFile());
@@ -44,5 +40,10 @@ public final class NodeSpawner {
         Process process = builder.start();
         process.getOutputStream().close();
         return process;
+    }
+
+    static List<String> listNodeArguments(NodeRole role, Path nodeDirectory) {
+        return List.of(
+                role.toString(), "--config", role.getConfigFile(nodeDirectory).toString());
     }
 }

@@ -37,7 +37,7 @@ final class RepositoryOptions {
             names = "--build-command",
             paramLabel = "CMD",
             converter = Converters.ShellCommand.class,
-            description = "The shell command that builds and tests a checkout. Required with --repository.")
+            description = "The shell command that builds and tests a checkout. Not needed if the team's CI builds.")
     Optional<String> buildCommand = Optional.empty();
 
     @Option(
@@ -72,16 +72,20 @@ final class RepositoryOptions {
             }
             return definition;
         }
-        String command = buildCommand.orElseThrow(
-                () -> new CommandException(ExitStatus.USAGE_ERROR, "--repository requires --build-command"));
         RepositoryCheck.requireUsableRepository(url.get());
         String fetchUrl = workerUrl.orElse(PushAccessCheck.removeCredentials(url.get()));
-        RepositoryCheck.requireReadOnlyAccess(fetchUrl);
+        if (buildCommand.isPresent() || workerUrl.isPresent()) {
+            RepositoryCheck.requireReadOnlyAccess(fetchUrl);
+        }
         return definition.withRepository(
                 new RepositoryConfig(
                                 url.get(), targetCommand, targetTimeout.orElse(RepositoryConfig.DEFAULT_TARGET_TIMEOUT))
                         .withSandbox(sandbox.createConfig()),
                 new BuildConfig(
-                        fetchUrl, command, buildTimeout.orElse(BuildConfig.DEFAULT_TIMEOUT), sandbox.createConfig()));
+                        fetchUrl,
+                        buildCommand,
+                        buildTimeout.orElse(BuildConfig.DEFAULT_TIMEOUT),
+                        sandbox.createConfig(),
+                        /* maxReadsPerSecond= */ Optional.empty()));
     }
 }

@@ -1,7 +1,9 @@
 package io.mergeq.cli.cluster;
 
+import io.mergeq.api.QueueNames;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.TerminalText;
 import io.mergeq.git.SquashedMessage;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -11,8 +13,10 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code mergeq restore}. */
@@ -20,6 +24,13 @@ import picocli.CommandLine.Parameters;
 public final class RestoreCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "A file that 'mergeq backup' wrote.")
     private Path file = Path.of("");
+
+    @Option(
+            names = "--other-repositories",
+            paramLabel = "keep|remove",
+            description =
+                    "Whether the queues of further repositories stay, and take their fences. Required if repository.url differs from that of the backup.")
+    private ClusterRestorer.@Nullable OtherRepositories otherRepositories;
 
     @Mixin
     private ClusterDirectoryOption directoryOption = new ClusterDirectoryOption();
@@ -31,7 +42,8 @@ public final class RestoreCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         ClusterDirectory directory = directoryOption.requireCluster();
         try (FileChannel unused = directory.acquireLock()) {
-            ClusterRestorer.Report report = new ClusterRestorer(directory, Clock.systemUTC()).restoreBackup(file);
+            ClusterRestorer.Report report =
+                    new ClusterRestorer(directory, Clock.systemUTC()).restoreBackup(file, otherRepositories);
             output.printResult(report, writer -> printReport(report, writer));
         }
         return ExitStatus.SUCCESS;
@@ -49,6 +61,13 @@ public final class RestoreCommand implements Callable<Integer> {
                     "To list the changes that landed since: git log --grep='^%s' %s..HEAD%n",
                     SquashedMessage.CHANGE_ID_PREFIX, report.mainlineCommit());
         }
+        report.fenceRefs()
+                .forEach(ref -> writer.println("Took the fence " + ref + ", so the old cluster lands nothing more."));
+        report.fenceErrors()
+                .forEach(error -> writer.printf(
+                        "The old cluster can land in queue %s until this one reaches its repository: %s%n",
+                        error.queue(), error.message()));
+        String allQueues = report.queueCount() > 1 ? " --all-queues" : "";
         writer.printf(
                 "The restored state is in %s, which must be the data directory of %s.%n",
                 report.stateDirectory(), report.stateCoordinator());
@@ -56,7 +75,16 @@ public final class RestoreCommand implements Callable<Integer> {
         writer.printf(
                 "Start every node from its updated directory. Builds resume %d s later.%n",
                 Duration.ofMillis(report.fundingDelayMs()).toSeconds());
-        writer.println(
-                "Landing is paused. Cancel again what was cancelled after the backup, then run 'mergeq resume'.");
+        writer.println("Landing is paused until you run 'mergeq resume" + allQueues + "'.");
+        report.replacedPauses()
+                .forEach(pause -> writer.println(TerminalText.sanitizeText("The backup has a pause by " + pause.actor()
+                        + " (" + pause.reason() + "), which only 'mergeq resume"
+                        + (pause.queue().equals(QueueNames.DEFAULT) ? "" : " --queue " + pause.queue()) + "' ends.")));
+        if (!report.pendingChanges().isEmpty()) {
+            writer.println(
+                    "Each restored change is held until its pull request, its submitter or an administrator confirms"
+                            + " it. Cancel again what was cancelled after the backup, and run 'mergeq confirm"
+                            + allQueues + "' for the others.");
+        }
     }
 }

@@ -21,6 +21,8 @@ record StoredSettingsCheck(LocalCluster cluster, Path root) {
         requireStoredValue(
                 "--workers", workerCount, cluster.listNodes(NodeRole.WORKER).size());
         requireStoredValue("--budget", options.budget, stored.budget());
+        requireStoredValue(
+                "--max-group-size", options.maxGroupSize, stored.maxGroupSize().orElse(1));
         requireStoredValue("--policy", options.policy, stored.policy().orElse(Policy.DEFAULT.toString()));
         requireStoredValue(
                 "--base-port",
@@ -45,7 +47,7 @@ record StoredSettingsCheck(LocalCluster cluster, Path root) {
                 throw createDifferenceError("a --sandbox option");
             }
             requireStoredSetting("--worker-repository", flags.workerUrl, build.map(BuildConfig::repositoryUrl));
-            requireStoredSetting("--build-command", flags.buildCommand, build.map(BuildConfig::command));
+            requireStoredSetting("--build-command", flags.buildCommand, build.flatMap(BuildConfig::command));
             requireStoredSetting("--build-timeout", flags.buildTimeout, build.map(BuildConfig::timeout));
         }
     }

@@ -1,9 +1,14 @@
 package io.mergeq.cli.replay;
 
+import io.mergeq.api.AddQueueRequest;
 import io.mergeq.api.EventPage;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.ProgressReporter;
+import io.mergeq.core.model.QueueName;
 import io.mergeq.simulator.metrics.Metrics;
 import io.mergeq.simulator.metrics.MetricsCollector;
 import io.mergeq.simulator.workload.JsonLinesWriter;
@@ -15,13 +20,16 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Submits a workload to a cluster, follows the event log until every change is final, and checks that log. */
 public final class Replay {
@@ -36,6 +44,7 @@ public final class Replay {
     private static final int RUN_ID_LENGTH = 8;
 
     private final QueueClient client;
+
     private final Workload workload;
     private final ReplayOptions options;
     private final PrintWriter warnings;
@@ -43,7 +52,9 @@ public final class Replay {
 
     /** Creates a replay that shows its progress on standard error. */
     public Replay(QueueClient client, Workload workload, ReplayOptions options, PrintWriter warnings) {
-        this.client = client;
+        this.client = workload.listQueues().stream().allMatch(QueueName.DEFAULT::equals)
+                ? client
+                : client.forQueue(QueueNames.ALL);
         this.workload = workload;
         this.options = options;
         this.warnings = warnings;
@@ -53,6 +64,7 @@ public final class Replay {
     public ReplayResult runWorkload() throws IOException, InterruptedException {
         String idPrefix = UUID.randomUUID().toString().substring(0, RUN_ID_LENGTH) + "-";
         RequestSchedule schedule = new RequestSchedule(workload, idPrefix, options.speedup());
+        addMissingQueues();
         QueueSummary queue = client.getQueueSummary();
         printWarnings(queue);
         String name = workload.header().name();
@@ -94,6 +106,31 @@ public final class Replay {
                     check);
         } finally {
             executor.shutdownNow();
+        }
+    }
+
+    private void addMissingQueues() {
+        Set<String> names = workload.listQueues().stream()
+                .map(QueueName::value)
+                .filter(name -> !name.equals(QueueNames.DEFAULT))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        if (!names.isEmpty()) {
+            client.getQueues().listQueues().queues().forEach(queue -> names.remove(queue.name()));
+        }
+        if (!names.isEmpty()) {
+            // Only a cluster that simulates builds has no repository.
+            if (client.getQueues()
+                            .listQueues(QueueNames.DEFAULT, null)
+                            .queues()
+                            .get(0)
+                            .repository()
+                    != null) {
+                throw new CommandException(
+                        ExitStatus.USAGE_ERROR,
+                        "a replay requires a cluster that simulates builds, but this one lands on a git repository");
+            }
+            warnings.println("Adding the " + names.size() + " queues of the workload that the cluster lacks");
+            names.forEach(name -> client.getQueues().addQueue(new AddQueueRequest(name, null, null, null)));
         }
     }
 

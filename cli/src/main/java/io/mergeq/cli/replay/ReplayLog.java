@@ -3,7 +3,7 @@ package io.mergeq.cli.replay;
 import io.mergeq.api.events.BuildEvent;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.simulator.workload.Workload;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,8 +12,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The events of one replay, selected from the cluster's log and with the workload's ids. */
 final class ReplayLog {
@@ -22,8 +24,8 @@ final class ReplayLog {
     private final Consumer<LogEntry> output;
     private final Consumer<String> partialPaths;
 
-    /** The changes of all clients that have entered the queue during the replay, in queue order. */
-    private final Set<String> queuedIds = new LinkedHashSet<>();
+    /** The changes of all clients that have entered each queue during the replay, in queue order. */
+    private final Map<String, Set<String>> queuedIdsByQueue = new HashMap<>();
 
     private final Set<String> finalChanges = new HashSet<>();
     private final Set<String> chargedBuilds = new HashSet<>();
@@ -49,28 +51,37 @@ final class ReplayLog {
     /** Adds {@code entry} unless it is about another client's change. A verdict is also passed to {@code onVerdict}. */
     void addEntry(LogEntry entry, Consumer<LogEntry> onVerdict) {
         LogEvent event = entry.event();
-        updateOrder(event);
+        Set<String> queuedIds = queuedIdsByQueue.computeIfAbsent(entry.queue(), unused -> new LinkedHashSet<>());
+        updateOrder(queuedIds, event);
         String changeId = event.findChangeId();
-        if (changeId != null && !workloadIdsByClusterId.containsKey(changeId) && !isOwnCheck(event)) {
+        if (changeId != null
+                && !workloadIdsByClusterId.containsKey(changeId)
+                && !isOwnCheck(event)
+                && !hasOwnMember(event)) {
             return;
         }
         if (event instanceof LogEvent.ChangeAccepted) {
             acceptedCount++;
         } else if (event instanceof LogEvent.BuildFunded funded) {
             chargedBuilds.add(funded.build());
-            if (!workloadIdsByClusterId.keySet().containsAll(funded.assumesLanded())
+            List<String> members = funded.members() == null ? null : selectOwnIds(funded.members());
+            if (!Objects.equals(members, funded.members())
+                    || !workloadIdsByClusterId.keySet().containsAll(funded.assumesLanded())
                     || !workloadIdsByClusterId.keySet().containsAll(funded.assumesNotLanded())) {
                 partialPaths.accept(funded.build());
             }
             event = new LogEvent.BuildFunded(
                     funded.build(),
-                    funded.head(),
+                    members == null ? funded.head() : members.get(members.size() - 1),
                     funded.kind(),
                     selectOwnIds(funded.assumesLanded()),
                     selectOwnIds(funded.assumesNotLanded()),
                     funded.session(),
                     funded.worker(),
-                    funded.targets());
+                    funded.targets(),
+                    members,
+                    funded.reusedTargets(),
+                    funded.reusedPasses());
         } else if (event instanceof LogEvent.ChangeMoved moved) {
             event = new LogEvent.ChangeMoved(
                     moved.change(),
@@ -82,13 +93,25 @@ final class ReplayLog {
                             .orElse(null));
         } else if (event instanceof LogEvent.BuildFinished finished) {
             chargedBuilds.remove(finished.build());
+            event = new LogEvent.BuildFinished(
+                    finished.build(),
+                    findOwnHead(finished),
+                    finished.result(),
+                    finished.failedTargets(),
+                    finished.hintedChanges(),
+                    finished.message(),
+                    finished.passedTargets());
+        } else if (event instanceof LogEvent.BuildCancelRequested request) {
+            event = new LogEvent.BuildCancelRequested(request.build(), findOwnHead(request), request.reason());
+        } else if (event instanceof LogEvent.TargetFailed failed) {
+            event = new LogEvent.TargetFailed(failed.build(), findOwnHead(failed), failed.target(), failed.tests());
         } else if (isVerdict(event)) {
             finalChanges.add(changeId);
             landedCount += event instanceof LogEvent.ChangeLanded ? 1 : 0;
             onVerdict.accept(entry);
         }
-        output.accept(
-                new LogEntry(entry.timeS(), event.mapChangeIds(id -> workloadIdsByClusterId.getOrDefault(id, id))));
+        output.accept(new LogEntry(
+                entry.timeS(), entry.queue(), event.mapChangeIds(id -> workloadIdsByClusterId.getOrDefault(id, id))));
     }
 
     /** Returns whether every change is final and every slot of its builds is released. */
@@ -108,6 +131,21 @@ final class ReplayLog {
                 chargedBuilds.size());
     }
 
+    private @Nullable String findOwnHead(BuildEvent event) {
+        String head = event.head();
+        return workloadIdsByClusterId.containsKey(head)
+                        || ChangeId.MAINLINE.value().equals(head)
+                ? head
+                : null;
+    }
+
+    /** Returns whether {@code event} is about a group with an own change. Its head may be another client's. */
+    private boolean hasOwnMember(LogEvent event) {
+        return event instanceof LogEvent.BuildFunded funded
+                ? funded.members() != null && !selectOwnIds(funded.members()).isEmpty()
+                : event instanceof BuildEvent build && chargedBuilds.contains(build.build());
+    }
+
     /** Returns whether {@code event} is about a check of the mainline for own changes. Another client's may have another duration. */
     private boolean isOwnCheck(LogEvent event) {
         return event instanceof BuildEvent build
@@ -119,7 +157,7 @@ final class ReplayLog {
                         : chargedBuilds.contains(build.build()));
     }
 
-    private void updateOrder(LogEvent event) {
+    private static void updateOrder(Set<String> queuedIds, LogEvent event) {
         if (event instanceof LogEvent.ChangeAccepted || event instanceof LogEvent.ChangeReleased) {
             queuedIds.add(event.findChangeId());
         } else if (event instanceof LogEvent.ChangeMoved moved) {

@@ -5,9 +5,12 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.BatchSubmitResponse.SubmitResult;
+import io.mergeq.api.ChangePriority;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.client.QueueClient;
+import io.mergeq.core.model.Priority;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
 import io.mergeq.verification.cluster.ClientHistoryEntry;
@@ -26,13 +29,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * A workload's submissions and cancellations in time order. One request is in flight, which keeps the order of
  * acceptance across a failover: a late copy of a request then has no effect. The submissions that become due meanwhile
- * form the next request, so the round-trip time does not bound the rate.
+ * form the next request, as far as they are in one queue, so the round-trip time rarely bounds the rate.
  */
 public final class RequestSchedule {
     private static final int MAX_BATCH_JSON_LENGTH = 64 << 10;
 
     /** A submission, or a cancellation if {@code submission} is null. {@code dueS} is in real seconds. */
-    public record Step(double dueS, String id, @Nullable SubmitRequest submission) {}
+    public record Step(
+            double dueS, String id, String queue, @Nullable SubmitRequest submission) {
+        public Step(double dueS, String id, @Nullable SubmitRequest submission) {
+            this(dueS, id, QueueNames.DEFAULT, submission);
+        }
+    }
 
     private final List<Step> steps = new ArrayList<>();
     private final Queue<SubmitTimings.Timing> timings = new ConcurrentLinkedQueue<>();
@@ -46,6 +54,7 @@ public final class RequestSchedule {
                 steps.add(new Step(
                         change.submitS() / speedup,
                         id,
+                        change.toQueueName().value(),
                         new SubmitRequest(
                                 id,
                                 change.author(),
@@ -55,7 +64,8 @@ public final class RequestSchedule {
                                 change.parent() == null ? null : idPrefix + change.parent(),
                                 workload.getSimulation(change)
                                         .withSpeedup(speedup)
-                                        .withIdPrefix(idPrefix))));
+                                        .withIdPrefix(idPrefix),
+                                change.toPriority() == Priority.LOW ? ChangePriority.LOW : null)));
             } catch (ApiException e) {
                 throw addChangeId(e, change.id());
             }
@@ -89,7 +99,7 @@ public final class RequestSchedule {
             if (step.submission() == null) {
                 cancelChange(client, history, step.id());
             } else {
-                submitBatch(client, history, batch, startEpochMs);
+                submitBatch(client.forQueue(step.queue()), history, batch, startEpochMs);
                 double acknowledgedS = getElapsedS(startNanos);
                 batch.forEach(sent -> timings.add(new SubmitTimings.Timing(sent.dueS(), sentS, acknowledgedS)));
             }
@@ -103,7 +113,9 @@ public final class RequestSchedule {
         int jsonLength = 0;
         while (endIndex < Math.min(steps.size(), startIndex + ApiLimits.MAX_BATCH_SIZE)) {
             Step step = steps.get(endIndex);
-            if (step.submission() == null || step.dueS() > nowS) {
+            if (step.submission() == null
+                    || step.dueS() > nowS
+                    || !step.queue().equals(steps.get(startIndex).queue())) {
                 break;
             }
             jsonLength += ApiJson.formatJson(step.submission()).length();
@@ -147,7 +159,8 @@ public final class RequestSchedule {
                 request.targets(),
                 request.linesChanged(),
                 request.parent(),
-                request.simulation().withOrigin(originMs));
+                request.simulation().withOrigin(originMs),
+                request.priority());
     }
 
     private static void cancelChange(QueueClient client, HistoryRecorder history, String id) {

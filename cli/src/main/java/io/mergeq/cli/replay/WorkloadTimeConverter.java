@@ -43,7 +43,7 @@ final class WorkloadTimeConverter {
         }
         for (LogEntry entry : buffer) {
             double elapsedS = Math.round(Math.max(0, entry.timeS() - startS) * 1000) / 1000.0;
-            output.accept(new LogEntry(elapsedS * speedup, entry.event()));
+            output.accept(new LogEntry(elapsedS * speedup, entry.queue(), entry.event()));
         }
         buffer.clear();
     }

@@ -28,12 +28,28 @@ final class ResultTable {
             new Column("FALSE REJECTIONS", "%d", Metrics::falseRejections),
             new Column("BUILD MIN/CHANGE", "%.1f", Metrics::buildMinutesPerChange));
 
+    /** These appear only where they differ from P99. */
+    private static final List<Column> SUBSET_COLUMNS = List.of(
+            new Column("SMALL QUEUE P99", "%.1f", Metrics::smallQueueP99Min),
+            new Column("NORMAL PRIORITY P99", "%.1f", Metrics::normalPriorityP99Min));
+
     private ResultTable() {}
 
+    private static boolean differsFromP99(Column column, @Nullable Metrics metrics) {
+        Number value = metrics == null ? null : column.metric().apply(metrics);
+        return metrics != null && value != null && !value.equals(metrics.p99Min());
+    }
+
     static void printResults(List<ScenarioResult> results, PrintWriter writer) {
+        List<Column> columns = Stream.concat(
+                        METRIC_COLUMNS.stream(),
+                        SUBSET_COLUMNS.stream()
+                                .filter(column ->
+                                        results.stream().anyMatch(result -> differsFromP99(column, result.medians()))))
+                .toList();
         Table table = new Table(Stream.concat(
                         Stream.of("WORKLOAD", "POLICY", "BUDGET", "SEEDS"),
-                        METRIC_COLUMNS.stream().map(Column::header))
+                        columns.stream().map(Column::header))
                 .toArray(String[]::new));
         for (ScenarioResult result : results) {
             Stream<Object> labels = Stream.of(
@@ -41,8 +57,7 @@ final class ResultTable {
                     result.policy(),
                     result.budget(),
                     result.runs().size());
-            table.addRow(Stream.concat(
-                            labels, METRIC_COLUMNS.stream().map(column -> column.formatCell(result.medians())))
+            table.addRow(Stream.concat(labels, columns.stream().map(column -> column.formatCell(result.medians())))
                     .toArray());
         }
         table.printRows(writer);

@@ -25,6 +25,8 @@ class ClientUsageTest {
             submit --targets \uFFFD | UTF-8 locale
             list --limit 0 | --limit must be between
             list --state done | --state
+            ci upload main . | RUN must be a build id
+            ci upload mergeq/build/b2 absent | absent is no directory
             cancel | ID
             replay load.jsonl --speedup 0 | --speedup must be between
             replay load.jsonl --events ./load.jsonl | must be different files

@@ -14,12 +14,15 @@ import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Credentials;
 import io.mergeq.config.Peer;
 import io.mergeq.config.PrivateFiles;
+import io.mergeq.config.RepositoryCatalog;
+import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.RevocationsMarker;
 import io.mergeq.config.Role;
 import io.mergeq.config.Token;
 import io.mergeq.config.User;
 import io.mergeq.config.WorkerConfig;
 import io.mergeq.config.WorkerCredential;
+import io.mergeq.coordinator.queues.NodeDirectories;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -202,7 +205,7 @@ class ClusterCommandTest {
                         "~/.m2/settings.xml # Mirrors.",
                         "[~/cache] # Shared.",
                         root.resolve("tools").toString());
-        assertThat(WorkerConfig.load(file).build().orElseThrow().command())
+        assertThat(WorkerConfig.load(file).build().orElseThrow().command().orElseThrow())
                 .isEqualTo("make all # Not a comment of the file.\nmake test\n");
     }
 
@@ -404,6 +407,10 @@ class ClusterCommandTest {
         for (String name : List.of("raft/identity", "history/CURRENT", "mirror/HEAD", "process.lock", "auth/README")) {
             PrivateFiles.replaceFile(first.resolve(name), "");
         }
+        Path repositoryFile =
+                RepositoryCatalog.saveRepository(first.resolve("coordinator.yaml"), RepositoryConfig.of("/git/tools"));
+        PrivateFiles.replaceFile(
+                new NodeDirectories(first).getMirrorDirectory("/git/tools").resolve("HEAD"), "");
         Files.move(first.resolve("users.yaml"), first.resolve("auth/users.yaml"));
         Path file = first.resolve("coordinator.yaml");
         Files.writeString(
@@ -417,7 +424,15 @@ class ClusterCommandTest {
                 editor.addCoordinator(editor.defineCoordinator("b.invalid", Optional.empty(), List.of()), List.of());
 
         assertThat(added.toFile().list())
-                .containsExactlyInAnyOrder("coordinator.yaml", "ca.pem", "certificate.pem", "key.pem", "auth");
+                .containsExactlyInAnyOrder(
+                        "coordinator.yaml",
+                        "ca.pem",
+                        "certificate.pem",
+                        "key.pem",
+                        "auth",
+                        RepositoryCatalog.DIRECTORY_NAME);
+        assertThat(added.resolve(first.relativize(repositoryFile))).hasSameTextualContentAs(repositoryFile);
+        assertThat(new NodeDirectories(added).getMirrorDirectory("/git/tools")).doesNotExist();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.mergeq.cli.cluster;
 import static io.mergeq.cli.testing.Changes.assertChangeLands;
 import static io.mergeq.cli.testing.CommandProcess.runMergeq;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.QueueSummary;
@@ -16,6 +17,7 @@ import io.mergeq.config.LoopbackPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -103,6 +105,34 @@ class ClusterLifecycleIT {
             assertThat(client.getQueueSummary())
                     .returns(7, QueueSummary::budget)
                     .returns(2L, QueueSummary::landedCount);
+        }
+    }
+
+    @Test
+    void downStopsNodesWhoseFilesHaveBecomeInvalid() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.start(root, "--coordinators=1", "--workers=1")) {
+            List<ProcessHandle> processes = cluster.listNodes().stream()
+                    .map(node -> ProcessHandle.of(node.pid()).orElseThrow())
+                    .toList();
+            // Only its arguments then identify the worker.
+            Files.move(root.resolve("worker-1/data"), root.resolve("moved-data"));
+            Map<Path, String> validTexts = new HashMap<>();
+            for (String name : List.of("worker-1/worker.yaml", "coordinator-1/users.yaml", "client.yaml")) {
+                validTexts.put(root.resolve(name), Files.readString(root.resolve(name)));
+                Files.writeString(root.resolve(name), "format: [");
+            }
+            try {
+                assertThat(runMergeq("cluster", "down", "--data-dir", root)
+                                .assertExitStatus(ExitStatus.SUCCESS)
+                                .standardError())
+                        .contains("worker.yaml:1", "users.yaml:1");
+                await().until(() -> processes.stream()
+                        .allMatch(process -> process.info().arguments().isEmpty()));
+            } finally {
+                for (Map.Entry<Path, String> entry : validTexts.entrySet()) {
+                    Files.writeString(entry.getKey(), entry.getValue());
+                }
+            }
         }
     }
 

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -69,7 +70,7 @@ class MembershipIT {
             assertThat(createClient().getChange("third").verdict().mainlineIndex())
                     .isEqualTo(2);
         } finally {
-            LocalCluster.load(new ClusterDirectory(root)).stopAllNodes();
+            new ClusterStopper(new ClusterDirectory(root)).stopAllNodes(Assertions::fail);
         }
     }
 

@@ -135,6 +135,11 @@ class RecoveryIT {
         assertThat(cluster.runCommand("events", "--cursor", 0).assertSuccess().standardOutput())
                 .contains("queue_initialized", "landing_paused");
         client.getControls().resumeLanding();
+        assertThat(cluster.runCommand("status").assertSuccess().standardOutput())
+                .contains("mergeq confirm");
+        cluster.runCommand("confirm").assertExitStatus(2);
+        assertThat(cluster.runCommand("confirm", "--all").assertSuccess().standardOutput())
+                .contains("pending confirmed");
         assertChangeLands(client, "lost");
         BuildDetail build = client.getChange("lost").builds().get(0);
         assertThat(build.fundedAtMs() - startedAtMs)

@@ -72,14 +72,33 @@ class RepositoryOptionsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "--repository=., requires --build-command",
-        "--build-command=true, require --repository",
-        "--build-command=, must not be blank"
-    })
+    @CsvSource({"--build-command=true, require --repository", "--build-command=, must not be blank"})
     void refusesIncompleteOptions(String option, String expectedError) {
         assertThat(runInit(option).assertExitStatus(ExitStatus.USAGE_ERROR).standardError())
                 .contains(expectedError);
+    }
+
+    /** A worker without the section {@code build} would simulate builds, and pass every change. */
+    @Test
+    void givesWorkersTheRepositoryWithoutABuildCommand() throws IOException {
+        String url = new TestRemote(directory).getUrl();
+
+        runInit("--repository=" + url).assertSuccess();
+
+        BuildConfig build = WorkerConfig.load(directory.resolve("worker/worker.yaml"), Optional.of("worker"))
+                .build()
+                .orElseThrow();
+        assertThat(build.repositoryUrl()).isEqualTo(url);
+        assertThat(build.command()).isEmpty();
+    }
+
+    @Test
+    void refusesLocalWorkersWithoutABuildCommand() {
+        CommandResult result =
+                InProcessCommands.runCommand("cluster", "up", "--data-dir=" + directory, "--repository=.");
+
+        assertThat(result.assertExitStatus(ExitStatus.USAGE_ERROR).standardError())
+                .contains("requires --build-command, or --workers 0");
     }
 
     @ParameterizedTest

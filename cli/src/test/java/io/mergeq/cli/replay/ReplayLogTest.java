@@ -40,7 +40,7 @@ class ReplayLogTest {
                 .forEach(entry -> log.addEntry(entry, verdicts::add));
         assertThat(log.isComplete()).isFalse();
         log.addEntry(
-                new LogEntry(1005, new LogEvent.BuildFinished("b1", "run-a", "cancelled", null, null, null)),
+                new LogEntry(1005, new LogEvent.BuildFinished("b1", "run-a", "cancelled", null, null, null, null)),
                 verdicts::add);
 
         assertThat(log.isComplete()).isTrue();
@@ -54,7 +54,33 @@ class ReplayLogTest {
                                 200,
                                 new LogEvent.BuildFunded("b1", "a", "speculative", List.of(), List.of(), null, null)),
                         new LogEntry(400, new LogEvent.ChangeCancelled("a", null)),
-                        new LogEntry(500, new LogEvent.BuildFinished("b1", "a", "cancelled", null, null, null)));
+                        new LogEntry(500, new LogEvent.BuildFinished("b1", "a", "cancelled", null, null, null, null)));
+    }
+
+    @Test
+    void ownChangeLandsFromAGroupWhoseHeadBelongsToAnotherClient() {
+        HistoryChecker checker = HistoryChecker.forReplay(WORKLOAD, 1);
+        ReplayLog log = new ReplayLog(WORKLOAD, "", 20, checker::checkEntry, checker::addPartialPath);
+        Stream.of(
+                        new LogEvent.ChangeAccepted("a", null, null, null, null),
+                        new LogEvent.ChangeAccepted("other", null, null, null, null),
+                        new LogEvent.BuildFunded(
+                                "b1",
+                                "other",
+                                "speculative",
+                                List.of(),
+                                List.of(),
+                                null,
+                                null,
+                                null,
+                                List.of("a", "other")),
+                        new LogEvent.BuildFinished("b1", "other", "passed", null, null, null, null),
+                        new LogEvent.ChangeLanded("a", "b1", 0L),
+                        new LogEvent.ChangeLanded("other", "b1", 1L))
+                .forEach(event -> log.addEntry(new LogEntry(100, event), verdict -> {}));
+
+        assertThat(log.isComplete()).isTrue();
+        assertThat(checker.finishCheck().violation()).isNull();
     }
 
     @Test

@@ -54,8 +54,6 @@ public final class CommandProcess implements AutoCloseable {
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
         builder.environment().remove("MERGEQ_CONFIG");
         builder.environment().putAll(environment);
-        // Short-lived nodes do not repay the CPU time of the optimizing compiler.
-        builder.environment().merge("MERGEQ_JAVA_OPTS", " -XX:TieredStopAtLevel=1", String::concat);
         try {
             return new CommandProcess(builder.start());
         } catch (IOException e) {

@@ -237,6 +237,19 @@ class VerifyCommandTest {
     }
 
     @Test
+    void acceptsDiscardedBuildOfSessionThatARestoreClosedAtTheTimeOfTheBackup() throws IOException {
+        RecordScript.writeRecords(VALID_RUN + """
+                62 log session_opened session=previous-epoch
+                62 log session_closed session=w2
+                65 w2 build_started build=b9 tree=[E]
+                70 log session_closed session=previous-epoch
+                70 log session_opened session=previous-epoch
+                """, directory);
+
+        assertThat(listChecks(runVerify(), "holds")).contains("P6 workers");
+    }
+
+    @Test
     void acceptsBuildsThatARestoreCancelledOrDiscarded() throws IOException {
         RecordScript.writeRecords(RESTORED_RUN, directory);
 

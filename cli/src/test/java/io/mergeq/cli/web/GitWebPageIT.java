@@ -31,6 +31,11 @@ class GitWebPageIT {
             count=0
             while [ -f endless ]; do count=$((count + 1)); echo "step $count"; sleep 0.2; done
             if [ -f rename ] && [ -f call ]; then exit 1; fi
+            if [ -f report.xml ]; then cp report.xml "$MERGEQ_TEST_REPORTS_DIRECTORY"; fi
+            if [ "$MERGEQ_CHANGE_ID" = flaky ]; then
+              echo "<testsuite><testcase name='&lt;u>timing'><failure/></testcase></testsuite>" >"$MERGEQ_TEST_REPORTS_DIRECTORY/flaky.xml"
+              grep -qxF '<u>timing' "$MERGEQ_QUARANTINED_TESTS_FILE" || exit 1
+            fi
             ! cat defect
             """;
 
@@ -77,6 +82,44 @@ class GitWebPageIT {
 
         browser.driver.executeScript("location.hash = '#/'");
         browser.waitForCount("dialog", 0);
+    }
+
+    @Test
+    void namesTheFailedTestsAsText() throws IOException {
+        String report =
+                "<testsuite><testcase classname='Cart' name='&lt;i>adds'><failure message='&lt;b>expected&lt;/b> 3'/></testcase>"
+                        + "<testcase classname='Cart' name='passes'/></testsuite>";
+        remote.createBranch("tested", Map.of("defect", "", "report.xml", report));
+        cluster.runCommand("submit", "--ref=tested", "--id=tested", "--wait")
+                .assertExitStatus(ExitStatus.NEGATIVE_RESULT);
+
+        openChange("tested");
+
+        browser.waitForText("[data-key='Failed tests']", "Cart#<i>adds", "<b>expected</b> 3");
+        assertThat(cluster.runCommand("explain", "tested").standardOutput())
+                .contains("Failed tests:\n  Cart#<i>adds, in b", "\n      <b>expected</b> 3\n");
+        QueueClient client = cluster.createClient();
+        assertThat(client.getBuildTests(client.getChange("tested").verdict().build())
+                        .tests())
+                .map(test -> test.result() + " " + test.name())
+                .containsExactly("FAILED Cart#<i>adds", "PASSED Cart#passes");
+    }
+
+    @Test
+    void showsAQuarantinedTestWhoseFailureTheCommandHasIgnored() throws IOException {
+        cluster.runCommand("quarantine", "<u>timing", "--until=1d", "--reason=<b>slow")
+                .assertSuccess();
+        remote.createBranch("flaky", Map.of("flaky", "1"));
+        cluster.runCommand("submit", "--ref=flaky", "--id=flaky", "--wait").assertSuccess();
+
+        openChange("flaky");
+        browser.clickElement("Queue");
+
+        browser.waitForText("[data-key='Flaky tests that cost most']", "<u>timing", "runs", "flaky");
+        browser.waitForText("[data-key='Quarantined tests']", "<u>timing", "admin", "<b>slow");
+        assertThat(cluster.runCommand("tests").standardOutput())
+                .containsSubsequence("FLAKES", "<u>timing", "flaky", "<b>slow");
+        cluster.runCommand("quarantine", "<u>timing", "--end").assertSuccess();
     }
 
     @Test

@@ -11,7 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -24,13 +24,13 @@ final class ConcurrentReads {
 
     private ConcurrentReads() {}
 
-    /** Calls {@code read} for each of {@code numbers} on up to {@code threadCount} threads. The first failure ends all calls. */
-    static void readAll(List<Long> numbers, int threadCount, LongConsumer read) {
-        Queue<Long> remaining = new ConcurrentLinkedQueue<>(numbers);
+    /** Calls {@code read} for each of {@code keys} on up to {@code threadCount} threads. The first failure ends all calls. */
+    static <K> void readAll(List<K> keys, int threadCount, Consumer<K> read) {
+        Queue<K> remaining = new ConcurrentLinkedQueue<>(keys);
         Supplier<Boolean> loop = () -> {
             try {
-                for (Long number = remaining.poll(); number != null; number = remaining.poll()) {
-                    read.accept(number);
+                for (K key = remaining.poll(); key != null; key = remaining.poll()) {
+                    read.accept(key);
                 }
                 return true;
             } finally {
@@ -38,7 +38,7 @@ final class ConcurrentReads {
             }
         };
         Stream.generate(() -> startRead(loop))
-                .limit(Math.min(threadCount, numbers.size()))
+                .limit(Math.min(threadCount, keys.size()))
                 .toList()
                 .forEach(result -> {
                     Boolean unused = result.get();

@@ -45,6 +45,17 @@ final class GiteaBranches {
                 /* moved= */ false);
     }
 
+    /** See {@link CodeHost#listOpenBases}. */
+    Map<Long, String> listOpenBases(String branch) {
+        JsonNode repository = api.repository.getJson("");
+        String commit = api.repository
+                .findJsonTwice(GiteaApi.formatBranchPath(branch))
+                .map(json -> json.at("/commit/id").asText())
+                .orElse("");
+        return getIndex(repository)
+                .listOpenBases(Json.requireValue(repository, "/id").asLong(), branch, commit);
+    }
+
     /** A pull request from a branch can target its own repository, the parent or a fork. */
     private boolean isOpenHead(String branch, String commit) {
         JsonNode repository = api.repository.getJson("");
@@ -56,8 +67,12 @@ final class GiteaBranches {
                         Stream.of(repository),
                         relatives.filter(
                                 relative -> relative.path("open_pr_counter").asInt() > 0))
-                .map(target -> indexesByRepository.computeIfAbsent(
-                        target.path("full_name").asText(), name -> new GiteaHeadIndex(api, name)))
-                .anyMatch(index -> !index.listPullRequests(id, branch, commit).isEmpty());
+                .anyMatch(target ->
+                        !getIndex(target).listOpenBases(id, branch, commit).isEmpty());
+    }
+
+    private GiteaHeadIndex getIndex(JsonNode repository) {
+        return indexesByRepository.computeIfAbsent(
+                repository.path("full_name").asText(), name -> new GiteaHeadIndex(api, name));
     }
 }

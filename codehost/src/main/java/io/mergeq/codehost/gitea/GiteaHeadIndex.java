@@ -20,12 +20,13 @@ final class GiteaHeadIndex {
     /** On Gitea's clock. */
     private Instant indexedUntil = Instant.EPOCH;
 
-    private record Head(long repositoryId, String branch, String commit, String version) {
+    private record Head(long repositoryId, String branch, String commit, String baseBranch, String version) {
         static Head parsePull(JsonNode pull) {
             return new Head(
                     Json.requireValue(pull, "/head/repo_id").asLong(),
                     pull.at("/head/ref").asText(),
                     pull.at("/head/sha").asText(),
+                    pull.at("/base/ref").asText(),
                     pull.path("updated_at").asText());
         }
     }
@@ -35,8 +36,8 @@ final class GiteaHeadIndex {
         this.repositoryPath = "/repos/" + repositoryName;
     }
 
-    /** Returns the open pull requests whose head is {@code branch}, which is at {@code commit} in repository {@code repositoryId}. */
-    synchronized List<Long> listPullRequests(long repositoryId, String branch, String commit) {
+    /** Returns the base, by number, of each open pull request whose head is {@code branch}, which is at {@code commit} in repository {@code repositoryId}. */
+    synchronized Map<Long, String> listOpenBases(long repositoryId, String branch, String commit) {
         if (indexedUntil.equals(Instant.EPOCH)) {
             readOpenPulls();
         }
@@ -47,11 +48,12 @@ final class GiteaHeadIndex {
                                         || head.commit().equals(commit))
                         .keySet())
                 .forEach(this::readPull);
-        return List.copyOf(Maps.filterValues(
+        return Map.copyOf(Maps.transformValues(
+                Maps.filterValues(
                         headsByNumber,
                         head -> head.repositoryId() == repositoryId
-                                && head.branch().equals(branch))
-                .keySet());
+                                && head.branch().equals(branch)),
+                Head::baseBranch));
     }
 
     /** An update moves the later elements toward the first page, so reading from the last page skips only updated ones. */

@@ -5,13 +5,17 @@ import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Comments;
 import io.mergeq.codehost.CommitStatus;
+import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.codehost.LfsCopier;
 import io.mergeq.codehost.MergedPullRequest;
 import io.mergeq.codehost.PullRequest;
+import io.mergeq.codehost.QueueBranch;
 import io.mergeq.codehost.RepositoryAccess;
 import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.codehost.WebhookHint;
+import io.mergeq.codehost.ci.CiHost;
+import io.mergeq.config.CiConfig;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CodeHostCredentials;
 import io.mergeq.config.LandingConfig;
@@ -31,6 +35,7 @@ public final class GiteaHost implements CodeHost {
             new ReadLimits(1, MAX_CONCURRENT_READS, Duration.ZERO, Optional.empty(), Double.POSITIVE_INFINITY);
 
     private final CodeHostConfig config;
+    private final String mainlineBranch;
     private final LandingConfig landing;
     private final Token token;
     private final GiteaApi api;
@@ -40,6 +45,7 @@ public final class GiteaHost implements CodeHost {
 
     public GiteaHost(CodeHostConfig config, LandingConfig landing) {
         this.config = config;
+        this.mainlineBranch = "";
         this.landing = landing;
         this.token = ((CodeHostCredentials.AccessToken) config.credentials()).token();
         this.api = new GiteaApi(config, token);
@@ -48,14 +54,35 @@ public final class GiteaHost implements CodeHost {
         this.labels = new GiteaLabelIndex(api, config.label());
     }
 
+    private GiteaHost(GiteaHost other, String branch, LandingConfig landing) {
+        this.config = other.config;
+        this.mainlineBranch = branch;
+        this.landing = landing;
+        this.token = other.token;
+        this.api = other.api;
+        this.reader = other.reader.forBranch(branch, landing);
+        this.branches = other.branches;
+        this.labels = other.labels;
+    }
+
+    @Override
+    public CodeHost forBranch(String branch, LandingConfig branchLanding) {
+        return new GiteaHost(this, branch, branchLanding);
+    }
+
     @Override
     public ReadLimits getReadLimits() {
         return READ_LIMITS;
     }
 
     @Override
-    public String getDefaultBranch() {
-        return reader.getDefaultBranch();
+    public CiHost getCi() {
+        return new GiteaCi(api, MAX_CONCURRENT_READS);
+    }
+
+    @Override
+    public String getMainlineBranch() {
+        return reader.getMainlineBranch();
     }
 
     @Override
@@ -90,7 +117,10 @@ public final class GiteaHost implements CodeHost {
     @Override
     public Optional<MergedPullRequest> findMergedPullRequest(String commit) {
         return MergedPullRequest.findByCommit(
-                api.repository.findJson("/commits/" + commit + "/pull").stream(), commit, api::listPages);
+                api.repository.findJson("/commits/" + commit + "/pull").stream(),
+                commit,
+                api::listPages,
+                new GiteaPushLog(api)::findFormerTip);
     }
 
     @Override
@@ -98,14 +128,29 @@ public final class GiteaHost implements CodeHost {
         api.repository.getJson("/pulls?limit=1");
     }
 
+    /** Gitea lists every ref whose name starts with {@code ref}. */
+    @Override
+    public Optional<String> findRefCommit(String ref) {
+        return api.repository.findJson("/git/" + ref).stream()
+                .flatMap(Json::streamElements)
+                .filter(element -> element.path("ref").asText().equals(ref))
+                .map(element -> Json.requireValue(element, "/object/sha").asText())
+                .findFirst();
+    }
+
     @Override
     public void requireAvailability() {
-        GiteaRules.readRules(api, landing);
+        GiteaRules.readRules(api, mainlineBranch, landing);
     }
 
     @Override
     public List<String> listUnsupportedRules() {
         return reader.getRules().unsupportedRules();
+    }
+
+    @Override
+    public Optional<Long> findRepositoryId(String name) {
+        return RepositoryAccess.findRepositoryId(api.server, name);
     }
 
     @Override
@@ -142,7 +187,7 @@ public final class GiteaHost implements CodeHost {
     @Override
     public void addCommentOnce(long number, String key, String markdown) {
         String path = "/issues/" + number + "/comments";
-        if (!Comments.containsKey(api.repository.listElements(path), key)) {
+        if (!Comments.containsKey(api.listPages(path), key)) {
             api.repository.sendJson("POST", path, Comments.createRequestBody(key, markdown));
         }
     }
@@ -150,7 +195,7 @@ public final class GiteaHost implements CodeHost {
     @Override
     public void removeLabel(PullRequest pullRequest) {
         String path = "/issues/" + pullRequest.number() + "/labels";
-        for (JsonNode label : api.repository.listElements(path)) {
+        for (JsonNode label : api.listPages(path)) {
             if (label.path("name").asText().equals(config.label())) {
                 api.repository.sendJson("DELETE", path + "/" + label.path("id").asLong(), null);
             }
@@ -184,7 +229,7 @@ public final class GiteaHost implements CodeHost {
 
     @Override
     public void retargetPullRequest(long number) {
-        api.repository.sendJson("PATCH", "/pulls/" + number, Map.of("base", getDefaultBranch()));
+        api.repository.sendJson("PATCH", "/pulls/" + number, Map.of("base", getMainlineBranch()));
     }
 
     @Override
@@ -195,7 +240,12 @@ public final class GiteaHost implements CodeHost {
         if (!pull.at("/head/sha").asText().equals(pullRequest.headCommit())) {
             return false;
         }
-        if (pull.at("/base/ref").equals(pull.at("/base/repo/default_branch"))) {
+        if (pull.at("/base/ref")
+                .asText()
+                .equals(
+                        mainlineBranch.isEmpty()
+                                ? pull.at("/base/repo/default_branch").asText()
+                                : mainlineBranch)) {
             api.repository.sendJson(
                     "POST", path + "/merge", Map.of("Do", "manually-merged", "MergeCommitID", landedCommit));
         } else {
@@ -211,14 +261,23 @@ public final class GiteaHost implements CodeHost {
     }
 
     @Override
+    public Map<Long, String> listOpenBases(String headBranch) {
+        return branches.listOpenBases(headBranch);
+    }
+
+    @Override
     public Optional<String> copyLfsObjects(long number, List<CommitFiles.LfsObject> objects) {
         return new LfsCopier(config, getGitCredentials())
                 .copyObjects(api.repository.getJson("/pulls/" + number), objects);
     }
 
     @Override
-    public List<SetupRequirement> listSetupRequirements(Optional<Token> administratorToken, List<URI> webhookUrls) {
-        return new GiteaSetup(config, landing, api, new GiteaApi(config, administratorToken.orElse(token)))
-                .listRequirements(webhookUrls);
+    public List<SetupRequirement> listSetupRequirements(
+            Optional<Token> administratorToken,
+            List<URI> webhookUrls,
+            Optional<CiConfig> ci,
+            List<QueueBranch> queueBranches) {
+        return new GiteaSetup(config, api, new GiteaApi(config, administratorToken.orElse(token)), ci)
+                .listRequirements(webhookUrls, queueBranches);
     }
 }

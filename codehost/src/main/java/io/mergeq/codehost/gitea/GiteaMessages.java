@@ -44,7 +44,7 @@ final class GiteaMessages {
                 TEMPLATE_MAX_AGE);
     }
 
-    String composeMessage(JsonNode pull, List<JsonNode> reviews, String defaultBranch) {
+    String composeMessage(JsonNode pull, List<JsonNode> reviews, String baseBranch) {
         String title = pull.path("title").asText().replaceAll("\\p{Cntrl}", " ");
         String description = pull.path("body").asText("").replace("\r\n", "\n").strip();
         // There, "#7" names an issue of the external tracker.
@@ -68,14 +68,13 @@ final class GiteaMessages {
                     : pull.at("/head/repo/full_name").asText() + ":" + headBranch;
             String start = squashes
                     ? (title + " (" + reference + ")\n\n" + description).strip()
-                    : "Merge pull request '" + title + "' (" + reference + ") from " + source + " into "
-                            + defaultBranch;
+                    : "Merge pull request '" + title + "' (" + reference + ") from " + source + " into " + baseBranch;
             return start + "\n\n" + reviewedOn + "\n" + reviewedBy;
         }
         Map<String, String> variables = Map.ofEntries(
                 Map.entry("BaseRepoOwnerName", pull.at("/base/repo/owner/login").asText()),
                 Map.entry("BaseRepoName", pull.at("/base/repo/name").asText()),
-                Map.entry("BaseBranch", defaultBranch),
+                Map.entry("BaseBranch", baseBranch),
                 Map.entry("HeadRepoOwnerName", pull.at("/head/repo/owner/login").asText()),
                 Map.entry("HeadRepoName", pull.at("/head/repo/name").asText()),
                 Map.entry("HeadBranch", headBranch),

@@ -5,6 +5,7 @@ import static io.mergeq.codehost.gitea.ConcurrentReads.startRead;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
@@ -14,6 +15,7 @@ import io.mergeq.codehost.PullRequest;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.LandingConfig;
 import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,32 +31,50 @@ final class GiteaReader {
 
     private final GiteaApi api;
     private final String label;
+    private final String branch;
     private final LandingConfig landing;
     private final Supplier<String> botName;
     private final GiteaWriters writers;
     private final GiteaMessages messages;
     private volatile Supplier<GiteaRules> rules;
 
+    /** Creates a reader for the default branch. */
     GiteaReader(GiteaApi api, String label, LandingConfig landing) {
+        this(api, label, "", landing, Suppliers.memoize(api::readUserName), new GiteaWriters(api, SETTINGS_MAX_AGE));
+    }
+
+    private GiteaReader(
+            GiteaApi api,
+            String label,
+            String branch,
+            LandingConfig landing,
+            Supplier<String> botName,
+            GiteaWriters writers) {
         this.api = api;
         this.label = label;
+        this.branch = branch;
         this.landing = landing;
-        this.rules = createRulesCache(api, landing);
-        this.botName = Suppliers.memoize(api::readUserName);
-        this.writers = new GiteaWriters(api, SETTINGS_MAX_AGE);
+        this.rules = createRulesCache(api, branch, landing);
+        this.botName = botName;
+        this.writers = writers;
         this.messages = new GiteaMessages(api, landing.mergeMethod());
     }
 
-    private static Supplier<GiteaRules> createRulesCache(GiteaApi api, LandingConfig landing) {
-        return Suppliers.memoizeWithExpiration(() -> GiteaRules.readRules(api, landing), SETTINGS_MAX_AGE);
+    /** See {@link CodeHost#forBranch}. */
+    GiteaReader forBranch(String otherBranch, LandingConfig otherLanding) {
+        return new GiteaReader(api, label, otherBranch, otherLanding, botName, writers);
+    }
+
+    private static Supplier<GiteaRules> createRulesCache(GiteaApi api, String branch, LandingConfig landing) {
+        return Suppliers.memoizeWithExpiration(() -> GiteaRules.readRules(api, branch, landing), SETTINGS_MAX_AGE);
     }
 
     GiteaRules getRules() {
         return rules.get();
     }
 
-    String getDefaultBranch() {
-        return rules.get().defaultBranch();
+    String getMainlineBranch() {
+        return !branch.isEmpty() ? branch : rules.get().branch();
     }
 
     String readSettingsVersion() {
@@ -72,15 +92,15 @@ final class GiteaReader {
     }
 
     private PullRequest readDetails(long number, JsonNode pull) {
-        if (!pull.at("/base/repo/default_branch").asText().equals(getDefaultBranch())) {
-            rules = createRulesCache(api, landing);
+        if (branch.isEmpty() && !pull.at("/base/repo/default_branch").asText().equals(getMainlineBranch())) {
+            rules = createRulesCache(api, branch, landing);
         }
         boolean open = Json.requireValue(pull, "/state").asText().equals("open");
         String headCommit = pull.at("/head/sha").asText();
         String headBranch = findHeadBranch(pull);
         Supplier<PullRequest.BaseBranch> base = startRead(() -> readBaseBranch(pull.path("base")));
         Supplier<List<JsonNode>> statuses = headCommit.isEmpty() ? List::of : startRead(() -> readStatuses(headCommit));
-        Supplier<GiteaTimeline> timeline = Suppliers.memoize(() -> GiteaTimeline.readTimeline(api, number));
+        Supplier<GiteaTimeline> timeline = Suppliers.memoize(new GiteaTimelineReader(api, pull)::readTimeline);
         boolean labelled = open && Json.containsName(pull.path("labels"), label);
 
         List<JsonNode> reviews = labelled ? readReviews(number, timeline) : List.of();
@@ -91,10 +111,12 @@ final class GiteaReader {
                     .findLabelEvent(label)
                     .map(event -> new PullRequest.LabelEvent(
                             event.path("id").asText(),
+                            OffsetDateTime.parse(event.path("created_at").asText())
+                                    .toEpochSecond(),
                             event.at("/user/login").asText(),
                             writers.canWrite(pull, timeline.get(), event)))
                     // An imported pull request has labels without events.
-                    .orElse(new PullRequest.LabelEvent("", "an unknown user", /* userCanWrite= */ false));
+                    .orElse(new PullRequest.LabelEvent("", 0, "an unknown user", /* userCanWrite= */ false));
             requirements = readRequirements(pull, timeline.get(), reviews, statuses.get());
         }
         return new PullRequest(
@@ -110,9 +132,10 @@ final class GiteaReader {
                 headCommit,
                 labelEvent,
                 labelled ? findUrgentLabel(pull, timeline.get()) : null,
+                Json.containsName(pull.path("labels"), CodeHostConfig.formatLowPriorityLabel(label)),
                 requirements,
                 () -> timeline.get().computeHistory(open, headCommit, botName.get()),
-                () -> messages.composeMessage(pull, reviews, getDefaultBranch()),
+                () -> messages.composeMessage(pull, reviews, getMainlineBranch()),
                 statuses.get().stream()
                         .filter(GiteaReader::isOwnStatus)
                         .findFirst()
@@ -157,12 +180,12 @@ final class GiteaReader {
     private PullRequest.BaseBranch readBaseBranch(JsonNode base) {
         String name = base.path("ref").asText();
         String commit = base.path("sha").asText();
-        if (name.equals(getDefaultBranch())) {
+        if (name.equals(getMainlineBranch())) {
             return new PullRequest.BaseBranch(name, commit, /* isProtected= */ true);
         }
         return api.repository
                 .findJson(GiteaApi.formatBranchPath(name))
-                .map(branch -> new PullRequest.BaseBranch(name, commit, GiteaApi.isProtected(branch)))
+                .map(json -> new PullRequest.BaseBranch(name, commit, GiteaApi.isProtected(json)))
                 // If the base had a tip, it was deleted just now or status 404 is wrong. A base without a tip is read
                 // again.
                 .orElse(new PullRequest.BaseBranch(name, "", /* isProtected= */ !commit.isEmpty()));
@@ -193,12 +216,12 @@ final class GiteaReader {
             String baseBranch = time == 0
                     ? ""
                     : timeline.findBaseBranch(time, pull.at("/base/ref").asText());
-            if (!baseBranch.equals(protection.defaultBranch()) && timeline.hasReplacedBase(time, botName.get())) {
+            if (!baseBranch.equals(protection.branch()) && timeline.hasReplacedBase(time, botName.get())) {
                 baseBranch = "";
             }
             // A review against another branch is official by that branch's rule.
             boolean approved = state.equals("APPROVED")
-                    && (protection.isKnownApprover(reviewer) || baseBranch.equals(protection.defaultBranch()));
+                    && (protection.isKnownApprover(reviewer) || baseBranch.equals(protection.branch()));
             if (approved || state.equals("REQUEST_CHANGES")) {
                 reviews.add(new BranchRules.Review(
                         reviewer,
@@ -206,7 +229,9 @@ final class GiteaReader {
                         review.path("commit_id").asText(),
                         baseBranch,
                         time,
-                        timeline.findWallTime(time)));
+                        timeline.findWallTime(time),
+                        protection.countsStaleApprovals()
+                                || !review.path("stale").asBoolean()));
             } else if (state.equals("REQUEST_REVIEW") && protection.blocksOnReviewRequests()) {
                 obstacles.add("the requested review by " + reviewer + " is missing");
             }
@@ -238,7 +263,13 @@ final class GiteaReader {
                                                 review.user().equals(user) && review.approvesCommit(headCommit)))
                                 .findFirst()
                                 .map(user -> "the latest commit lacks the requested approval by " + user)),
-                protection.rules().describeMissingApprovals(headCommit, fromFork, reviews) != null,
+                protection
+                                .rules()
+                                .describeMissingApprovals(
+                                        headCommit,
+                                        fromFork,
+                                        Lists.transform(reviews, review -> review.applyToCommit(headCommit)))
+                        != null,
                 /* codeOwners= */ null);
     }
 

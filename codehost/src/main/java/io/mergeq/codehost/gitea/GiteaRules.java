@@ -17,18 +17,20 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The protection of a Gitea repository's default branch.
+ * The protection of the branch on which a queue lands.
  *
  * @param blocksOnReviewRequests whether an unanswered request for an official review prevents a merge
+ * @param countsStaleApprovals whether an approval counts although Gitea has marked it as stale
  * @param approvers the users on the allowlist for approvals; null if every writer may approve
  * @param usesDependencies whether an open dependency prevents a merge; empty if the repository has no issue tracker of its
  *     own, and the server's default applies
  * @param deletesBranches whether the merge button deletes the head branch by default
  */
 record GiteaRules(
-        String defaultBranch,
+        String branch,
         BranchRules rules,
         boolean blocksOnReviewRequests,
+        boolean countsStaleApprovals,
         @Nullable List<String> approvers,
         Optional<Boolean> usesDependencies,
         boolean deletesBranches,
@@ -44,9 +46,12 @@ record GiteaRules(
 
     private static final Pattern GLOB_TOKEN = Pattern.compile("\\*+|\\[[^]]*]|\\\\?.", Pattern.DOTALL);
 
-    static GiteaRules readRules(GiteaApi api, LandingConfig landing) {
+    /** Reads the rules of {@code branchName}, or if that is empty of the default branch. */
+    static GiteaRules readRules(GiteaApi api, String branchName, LandingConfig landing) {
         JsonNode repository = api.repository.getJson("");
-        String name = Json.requireValue(repository, "/default_branch").asText();
+        String name = branchName.isEmpty()
+                ? Json.requireValue(repository, "/default_branch").asText()
+                : branchName;
         JsonNode branch = api.repository.getJson(GiteaApi.formatBranchPath(name));
         List<String> patterns = Json.listTexts(branch.path("status_check_contexts"));
         if (!Json.requireValue(branch, "/enable_status_check").asBoolean()) {
@@ -61,6 +66,8 @@ record GiteaRules(
                         Json.requireValue(branch, "/required_approvals").asInt(),
                         patterns.stream().map(GiteaRules::parsePattern).toList()),
                 rule.path("block_on_official_review_requests").asBoolean(),
+                !rule.path("dismiss_stale_approvals").asBoolean()
+                        && !rule.path("ignore_stale_approvals").asBoolean(),
                 rule.path("enable_approvals_whitelist").asBoolean()
                         ? Json.listTexts(rule.path("approvals_whitelist_username"))
                         : null,
@@ -86,12 +93,13 @@ record GiteaRules(
     /** Returns text that differs between rules that admit different pull requests. */
     String formatVersion() {
         return Arrays.asList(
-                        defaultBranch,
+                        branch,
                         rules.approvalCount(),
                         rules.requiredChecks().stream()
                                 .map(BranchRules.RequiredCheck::name)
                                 .toList(),
                         blocksOnReviewRequests,
+                        countsStaleApprovals,
                         approvers,
                         usesDependencies,
                         unsupportedRules)

@@ -6,9 +6,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
+import io.mergeq.codehost.JsonClient;
+import io.mergeq.codehost.QueueBranch;
 import io.mergeq.codehost.SetupChange;
 import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.codehost.WebhookHint;
+import io.mergeq.codehost.ci.CiSetup;
+import io.mergeq.config.CiConfig;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.LandingConfig;
 import java.net.URI;
@@ -31,22 +35,24 @@ final class GiteaSetup {
             "{" + SetupRequirement.FENCE_DIRECTORY + "," + LandingConfig.FENCE_BRANCH + "/**}";
 
     private final CodeHostConfig config;
-    private final LandingConfig landing;
+
     private final GiteaApi bot;
     private final GiteaApi administrator;
+    private final Optional<CiConfig> ci;
     private final String botName;
     private final String defaultBranch;
 
-    GiteaSetup(CodeHostConfig config, LandingConfig landing, GiteaApi bot, GiteaApi administrator) {
+    GiteaSetup(CodeHostConfig config, GiteaApi bot, GiteaApi administrator, Optional<CiConfig> ci) {
+        this.ci = ci;
         this.config = config;
-        this.landing = landing;
+
         this.bot = bot;
         this.administrator = administrator;
         this.botName = bot.readUserName();
         this.defaultBranch = administrator.readDefaultBranch();
     }
 
-    List<SetupRequirement> listRequirements(List<URI> webhookUrls) {
+    List<SetupRequirement> listRequirements(List<URI> webhookUrls, List<QueueBranch> branches) {
         Stream<SetupRequirement> settings = Stream.of(
                 new SetupRequirement(
                         botName + " is an administrator of the repository, to read its branch protection",
@@ -65,6 +71,10 @@ final class GiteaSetup {
                         CodeHostConfig.formatUrgentLabel(config.label()),
                         "#d1242f",
                         "Move to the front of the merge queue"),
+                requireLabel(
+                        CodeHostConfig.formatLowPriorityLabel(config.label()),
+                        "#6e7781",
+                        "Use only the spare capacity of the merge queue"),
                 new SetupRequirement(
                         "pull requests can be marked as manually merged",
                         () -> bot.repository
@@ -74,24 +84,75 @@ final class GiteaSetup {
                         this::allowManualMerges),
                 SetupRequirement.requireFenceName(this::hasConflictingBranch),
                 requireReservedNames(),
-                requireAllowlists(LandingConfig.FENCE_BRANCH, List.of("push", "force_push", "merge")),
-                requireAllowlists(defaultBranch, List.of("push", "merge")),
-                new SetupRequirement(
-                        "mergeq has a signing key if " + defaultBranch + " requires signed commits",
-                        () -> landing.signingKey().isPresent()
-                                || !readProtection(defaultBranch)
-                                        .path("require_signed_commits")
-                                        .asBoolean(),
-                        null));
+                requireAllowlists(LandingConfig.FENCE_BRANCH, /* isFence= */ true));
         JsonNode repository = administrator.repository.getJson("");
         return Streams.concat(
                         settings,
-                        requireMergeConsent(),
+                        branches.stream().flatMap(branch -> listBranchRequirements(repository, branch)),
                         requireTeamAccess(),
-                        SetupRequirement.requireRemoval(GiteaRules.listUnsupportedRules(
-                                repository, readProtectionIfPermitted(), landing.mergeMethod())),
+                        ci.stream().flatMap(this::listCiRequirements),
                         webhookUrls.stream().map(this::requireWebhook))
                 .toList();
+    }
+
+    private Stream<SetupRequirement> listBranchRequirements(JsonNode repository, QueueBranch branch) {
+        String name = branch.resolveName(defaultBranch);
+        JsonNode rule = readProtectionIfPermitted(name);
+        return Streams.concat(
+                branch.findOwnFence(defaultBranch).stream().map(fence -> requireAllowlists(fence, /* isFence= */ true)),
+                Stream.of(
+                        requireAllowlists(name, /* isFence= */ false),
+                        new SetupRequirement(
+                                "mergeq has a signing key if " + name + " requires signed commits",
+                                () -> branch.landing().signingKey().isPresent()
+                                        || !readProtection(name)
+                                                .path("require_signed_commits")
+                                                .asBoolean(),
+                                null)),
+                requireMergeConsent(name, rule),
+                SetupRequirement.requireRemoval(
+                        branch,
+                        GiteaRules.listUnsupportedRules(
+                                repository, rule, branch.landing().mergeMethod())));
+    }
+
+    private Stream<SetupRequirement> listCiRequirements(CiConfig settings) {
+        SetupRequirement deletion = new SetupRequirement(
+                "no protection rule matches " + CiSetup.BRANCH_DIRECTORY
+                        + "/*, because Gitea deletes no protected branch",
+                () -> readProtection(CiSetup.SAMPLE_BRANCH).isMissingNode(),
+                null);
+        if (settings.reporter() instanceof CiConfig.Account account) {
+            return Stream.of(
+                    deletion,
+                    new SetupRequirement(
+                            "the CI's account " + account.login()
+                                    + " exists and has write permission, to post statuses",
+                            () -> administrator
+                                    .repository
+                                    .findJson(
+                                            "/collaborators/" + JsonClient.encodeText(account.login()) + "/permission")
+                                    .filter(access -> Set.of("write", "admin", "owner")
+                                            .contains(access.path("permission").asText()))
+                                    .isPresent(),
+                            null));
+        }
+        return Stream.of(
+                deletion,
+                new SetupRequirement(
+                        "the repository has Actions enabled; for another CI, pass --ci-account",
+                        () -> administrator
+                                .repository
+                                .getJson("")
+                                .path("has_actions")
+                                .asBoolean(),
+                        null),
+                new SetupRequirement(
+                        botName + " is an owner of the repository, to list the runs of Actions",
+                        () -> bot.repository
+                                .findJson("/actions/runs?limit=1", 403)
+                                .isPresent(),
+                        null));
     }
 
     private List<SetupChange> grantAdministration() {
@@ -125,9 +186,9 @@ final class GiteaSetup {
     }
 
     /** Without the permission, the requirements for the allowlists show the refusal. */
-    private JsonNode readProtectionIfPermitted() {
+    private JsonNode readProtectionIfPermitted(String branch) {
         try {
-            return readProtection(defaultBranch);
+            return readProtection(branch);
         } catch (CodeHostException e) {
             if (e.getHttpStatus() != 403) {
                 throw e;
@@ -137,12 +198,11 @@ final class GiteaSetup {
     }
 
     /** The queue lets every writer land, so only an administrator may add it to an allowlist that restricts merges. */
-    private Stream<SetupRequirement> requireMergeConsent() {
-        JsonNode rule = readProtectionIfPermitted();
+    private Stream<SetupRequirement> requireMergeConsent(String branch, JsonNode rule) {
         return rule.path("enable_merge_whitelist").asBoolean()
                         && !listAllowedUsers(rule, "merge").contains(botName)
                 ? Stream.of(new SetupRequirement(
-                        "an administrator has added " + botName + " to the existing merge allowlist of " + defaultBranch
+                        "an administrator has added " + botName + " to the existing merge allowlist of " + branch
                                 + ", and so accepts that every writer can land a pull request through the queue",
                         () -> false,
                         null))
@@ -210,8 +270,9 @@ final class GiteaSetup {
                 });
     }
 
-    /** Requires that the protection of {@code branch} restricts each of {@code actions} to an allowlist with the bot. */
-    private SetupRequirement requireAllowlists(String branch, List<String> actions) {
+    /** Requires that the protection of {@code branch} restricts its updates to allowlists with the bot. */
+    private SetupRequirement requireAllowlists(String branch, boolean isFence) {
+        List<String> actions = isFence ? List.of("push", "force_push", "merge") : List.of("push", "merge");
         return new SetupRequirement(
                 "branch " + branch + " is protected, with " + botName + " on its allowlists for "
                         + String.join(", ", actions).replace('_', ' '),
@@ -223,16 +284,16 @@ final class GiteaSetup {
                                             .asBoolean()
                                     && listAllowedUsers(rule, action).contains(botName));
                 },
-                () -> branch.equals(defaultBranch)
-                        ? List.of(writeAllowlists(branch, actions))
+                () -> !isFence
+                        ? List.of(writeAllowlists(branch, actions, isFence))
                         // The queue creates this branch later. Changes are undone in reverse order.
                         : List.of(
                                 SetupChange.forCreation("branch " + branch, GiteaApi.formatBranchPath(branch)),
-                                writeAllowlists(branch, actions)),
+                                writeAllowlists(branch, actions, isFence)),
                 /* locksBranch= */ true);
     }
 
-    private SetupChange writeAllowlists(String branch, List<String> actions) {
+    private SetupChange writeAllowlists(String branch, List<String> actions, boolean isFence) {
         JsonNode rule = readProtection(branch);
         Map<String, Object> fields = new HashMap<>();
         boolean ownRule = rule.path("rule_name").asText().equals(branch);
@@ -240,7 +301,7 @@ final class GiteaSetup {
             fields.putAll(Map.of("required_approvals", 1, "block_on_rejected_reviews", true));
         } else if (!ownRule) {
             // A pattern covers other branches too. The branch gets a rule of its own, which takes precedence.
-            if (branch.equals(defaultBranch)) {
+            if (!isFence) {
                 rule.properties().forEach(field -> fields.put(field.getKey(), field.getValue()));
             }
             // Gitea replaces the priority 0 by the lowest one.
@@ -289,7 +350,7 @@ final class GiteaSetup {
                 .repository
                 .findJson(GiteaApi.formatBranchPath(branch))
                 .map(json -> json.path("effective_branch_protection_name").asText());
-        return administrator.repository.listElements("/branch_protections").stream()
+        return administrator.listPages("/branch_protections").stream()
                 .filter(rule -> ruleName.map(rule.path("rule_name").asText()::equals)
                         .orElseGet(() -> GiteaRules.parseGlob(
                                         rule.path("rule_name").asText())
@@ -300,12 +361,16 @@ final class GiteaSetup {
 
     private SetupRequirement requireWebhook(URI url) {
         Map<String, String> settings = WebhookHint.createWebhookSettings(url, config.webhookSecret());
+        boolean usesActions = ci.filter(CiConfig::usesActions).isPresent();
+        List<String> events = Stream.concat(
+                        WEBHOOK_EVENTS.stream(), usesActions ? Stream.of("workflow_run") : Stream.empty())
+                .toList();
         return new SetupRequirement(
-                "a webhook sends pull request and status events to " + url,
+                "a webhook sends pull request" + (usesActions ? ", workflow" : "") + " and status events to " + url,
                 () -> listWebhooks(url).stream()
                         .anyMatch(hook -> hook.path("active").asBoolean()
                                 && hook.at("/config/url").asText().equals(settings.get("url"))
-                                && WEBHOOK_EVENTS.stream()
+                                && events.stream()
                                         .allMatch(event -> Json.listTexts(hook.path("events")).stream()
                                                 .anyMatch(actual -> actual.startsWith(event)))),
                 () -> {
@@ -315,7 +380,7 @@ final class GiteaSetup {
                     JsonNode hook = administrator.repository.sendJson(
                             "POST",
                             "/hooks",
-                            Map.of("type", "gitea", "active", true, "events", WEBHOOK_EVENTS, "config", settings));
+                            Map.of("type", "gitea", "active", true, "events", events, "config", settings));
                     return List.of(SetupChange.forCreation("the webhook to " + url, "/hooks/" + hook.path("id")));
                 });
     }

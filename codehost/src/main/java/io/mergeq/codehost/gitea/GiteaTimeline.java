@@ -5,7 +5,6 @@ import com.google.common.collect.Streams;
 import io.mergeq.codehost.PullRequest;
 import java.time.Instant;
 import java.time.OffsetDateTime;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +22,6 @@ record GiteaTimeline(List<JsonNode> events) {
     private static final Pattern PUSHED_HEAD = Pattern.compile("\"(\\w+)\"]");
 
     private static final Pattern PUSHED_COMMIT = Pattern.compile("\"([0-9a-f]{40})\"");
-
-    static GiteaTimeline readTimeline(GiteaApi api, long number) {
-        // Without a page number, Gitea returns the whole timeline.
-        return new GiteaTimeline(api.repository.listElements("/issues/" + number + "/timeline").stream()
-                .sorted(Comparator.comparingLong(GiteaTimeline::getTime))
-                .toList());
-    }
 
     /** Returns the latest addition of {@code label}. The body of such an event is "1". */
     Optional<JsonNode> findLabelEvent(String label) {

@@ -67,7 +67,7 @@ final class GiteaWriters {
 
         private static List<JsonNode> listTeams(GiteaApi api) {
             try {
-                return api.repository.listElements("/teams");
+                return api.listPages("/teams");
             } catch (CodeHostException e) {
                 // This status means that a user owns the repository.
                 if (e.getHttpStatus() != 405) {
@@ -85,7 +85,7 @@ final class GiteaWriters {
     GiteaWriters(GiteaApi api, Duration assigneesMaxAge) {
         this.api = api;
         this.assignees = Suppliers.memoizeWithExpiration(
-                () -> api.repository.listElements("/assignees").stream()
+                () -> api.listPages("/assignees").stream()
                         .map(user -> user.path("login").asText())
                         .collect(Collectors.toSet()),
                 assigneesMaxAge);

@@ -58,13 +58,18 @@ final class GitHubActors {
 
     /** Returns the id of the App that owns a check suite, or a missing node. Unlike GraphQL, the REST API names a private App. */
     JsonNode readSuiteAppId(long suiteId) {
-        return Caches.loadValue(
-                appIdsBySuite,
-                suiteId,
-                () -> api.repository
-                        .findJson("/check-suites/" + suiteId, /* absentStatus= */ 403)
-                        .map(suite -> suite.at("/app/id"))
-                        .orElse(MissingNode.getInstance()));
+        return readSuiteAppId(suiteId, () -> {});
+    }
+
+    /** {@code requestListener} is called before the request, unless the id is cached. */
+    JsonNode readSuiteAppId(long suiteId, Runnable requestListener) {
+        return Caches.loadValue(appIdsBySuite, suiteId, () -> {
+            requestListener.run();
+            return api.repository
+                    .findJson("/check-suites/" + suiteId, /* absentStatus= */ 403)
+                    .map(suite -> suite.at("/app/id"))
+                    .orElse(MissingNode.getInstance());
+        });
     }
 
     /**

@@ -5,6 +5,7 @@ import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.config.CodeHostConfig;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.stream.Collectors;
 
 /** The REST and GraphQL APIs of one repository, as an App's installation uses them. Their rate limits are separate. */
 final class GitHubApi {
-    private static final int PAGE_SIZE = 100;
+    static final int PAGE_SIZE = 100;
 
     /** GitHub hides a private App, and a workflow without the permission for Actions. The rest of the response is valid. */
     private static final Set<String> OPTIONAL_FIELDS = Set.of("app", "actor", "workflowRun");
@@ -33,6 +34,7 @@ final class GitHubApi {
 
     private final JsonClient graphQl;
     private final Map<String, Object> repositoryVariables;
+    private volatile boolean lacksAttemptField;
 
     GitHubApi(CodeHostConfig config) {
         app = new AppAuthenticator(config);
@@ -82,7 +84,8 @@ final class GitHubApi {
         String declarations = allVariables.keySet().stream()
                 .map(name -> "$" + name + ": String!")
                 .collect(Collectors.joining(", "));
-        String query = "query(" + declarations + ") { repository(owner: $owner, name: $name) { " + selection + " } }";
+        String query = "query(" + declarations + ") { repository(owner: $owner, name: $name) { "
+                + (lacksAttemptField ? selection.replace(GitHubChecks.ATTEMPT_FIELD, "") : selection) + " } }";
         JsonNode response = graphQl.sendJson("POST", "", Map.of("query", query, "variables", allVariables));
         for (JsonNode error : response.path("errors")) {
             String type = error.path("type").asText();
@@ -90,6 +93,12 @@ final class GitHubApi {
             JsonNode path = error.path("path");
             if (type.startsWith("RATE_LIMIT") || message.contains("rate limit")) {
                 graphQl.recordRateLimit();
+            }
+            if (message.contains(GitHubChecks.ATTEMPT_FIELD)
+                    && query.contains(GitHubChecks.ATTEMPT_FIELD)
+                    && !response.hasNonNull("data")) {
+                lacksAttemptField = true;
+                return queryRepository(selection, variables);
             }
             boolean tolerated = type.equals("NOT_FOUND")
                     ? path.size() == 2
@@ -102,6 +111,18 @@ final class GitHubApi {
             }
         }
         return Json.requireValue(response, "/data/repository");
+    }
+
+    /** Returns the time of a recent query on GitHub's clock. */
+    Instant getLatestQueryTime() {
+        return graphQl.getLatestResponseTime();
+    }
+
+    /** Like {@link #queryNodes}, but sends no query if {@code firstResult} has the only page. */
+    List<JsonNode> listNodes(JsonNode firstResult, String selection, Map<String, String> variables, String pointer) {
+        return firstResult.at(pointer + "/pageInfo/hasNextPage").asBoolean()
+                ? queryNodes(selection, variables, pointer)
+                : Json.streamElements(firstResult.at(pointer + "/nodes")).toList();
     }
 
     /**

@@ -2,17 +2,21 @@ package io.mergeq.codehost.github;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.mergeq.codehost.BranchRules;
+import io.mergeq.codehost.Caches;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.Json;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Reads the check runs and commit statuses of pull requests, and finds the Apps that reported them. Thread-safe. */
-record GitHubChecks(GitHubApi api, GitHubActors actors) {
+final class GitHubChecks {
     private static final String ROLLUP_TEMPLATE = """
             statusCheckRollup {
               contexts(%1$s) {
@@ -34,14 +38,27 @@ record GitHubChecks(GitHubApi api, GitHubActors actors) {
             "/potentialMergeCommit/statusCheckRollup/contexts",
             "potentialMergeCommit { parents(last: 1) { nodes { oid } } " + ROLLUP_TEMPLATE + " }");
 
-    static List<JsonNode> listHeadChecks(JsonNode pull) {
+    /** GitHub Enterprise Server 3.20 lacks this field. */
+    static final String ATTEMPT_FIELD = "runAttempt";
+
+    private final GitHubApi api;
+    private final GitHubActors actors;
+    private final Cache<Long, Integer> attemptsByRun =
+            CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).build();
+
+    GitHubChecks(GitHubApi api, GitHubActors actors) {
+        this.api = api;
+        this.actors = actors;
+    }
+
+    List<JsonNode> listHeadChecks(JsonNode pull) {
         return pull.at("/statusCheckRollup/commit/oid").equals(pull.path("headRefOid"))
                 ? listLatestChecks(pull.at(HEAD_CHECKS.pointer()))
                 : List.of();
     }
 
     /** Returns the checks of the commit that GitHub creates to test the merge. That commit can lag a push. */
-    static List<JsonNode> listTestMergeChecks(JsonNode pull) {
+    List<JsonNode> listTestMergeChecks(JsonNode pull) {
         return pull.at("/potentialMergeCommit/parents").findValues("oid").stream()
                         .allMatch(pull.path("headRefOid")::equals)
                 ? listLatestChecks(pull.at(TEST_MERGE_CHECKS.pointer()))
@@ -49,7 +66,7 @@ record GitHubChecks(GitHubApi api, GitHubActors actors) {
     }
 
     /** Omits the runs that a later run of the same job has replaced. */
-    private static List<JsonNode> listLatestChecks(JsonNode connection) {
+    private List<JsonNode> listLatestChecks(JsonNode connection) {
         Map<List<JsonNode>, List<JsonNode>> runsByName = Json.streamElements(connection.path("nodes"))
                 .collect(Collectors.groupingBy(
                         node -> List.of(
@@ -66,7 +83,7 @@ record GitHubChecks(GitHubApi api, GitHubActors actors) {
     }
 
     /** The jobs of one workflow run can share a name. Only a further attempt repeats one, and a skipped job repeats nothing. */
-    private static boolean replacesRun(JsonNode run, JsonNode earlier) {
+    private boolean replacesRun(JsonNode run, JsonNode earlier) {
         if (run.path("databaseId").asLong() <= earlier.path("databaseId").asLong()
                 || run.path("conclusion").asText().equals("SKIPPED")) {
             return false;
@@ -76,11 +93,27 @@ record GitHubChecks(GitHubApi api, GitHubActors actors) {
                 || !suite.path("databaseId").equals(earlier.at("/checkSuite/databaseId"))) {
             return true;
         }
-        return suite.at("/workflowRun/runAttempt").asInt() > 1
-                && run.hasNonNull("startedAt")
+        return run.hasNonNull("startedAt")
                 && earlier.hasNonNull("completedAt")
                 && GitHubTimeline.parseTime(run.path("startedAt"))
-                        > GitHubTimeline.parseTime(earlier.path("completedAt"));
+                        > GitHubTimeline.parseTime(earlier.path("completedAt"))
+                && getAttempt(run) > 1;
+    }
+
+    private int getAttempt(JsonNode run) {
+        JsonNode attempt = run.at("/checkSuite/workflowRun").path(ATTEMPT_FIELD);
+        return attempt.isNumber()
+                ? attempt.asInt()
+                : Caches.loadValue(
+                        attemptsByRun,
+                        run.path("databaseId").asLong(),
+                        () -> api.repository
+                                .findJson(
+                                        "/actions/runs?check_suite_id=" + run.at("/checkSuite/databaseId"),
+                                        /* absentStatus= */ 403)
+                                .map(runs ->
+                                        runs.at("/workflow_runs/0/run_attempt").asInt(1))
+                                .orElse(1));
     }
 
     boolean isOwnCheck(JsonNode check) {

@@ -3,6 +3,7 @@ package io.mergeq.codehost.github;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Ascii;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
@@ -18,8 +19,11 @@ import io.mergeq.codehost.JsonClient;
 import io.mergeq.codehost.LfsCopier;
 import io.mergeq.codehost.MergedPullRequest;
 import io.mergeq.codehost.PullRequest;
+import io.mergeq.codehost.QueueBranch;
 import io.mergeq.codehost.RepositoryAccess;
 import io.mergeq.codehost.SetupRequirement;
+import io.mergeq.codehost.ci.CiHost;
+import io.mergeq.config.CiConfig;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.LandingConfig;
 import io.mergeq.config.Token;
@@ -32,14 +36,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * A GitHub repository, accessed as a GitHub App. It stays within the smallest limits of an installation: 5,000 REST requests
- * and 5,000 GraphQL points an hour, and 80 content-creating requests a minute and 500 an hour.
+ * A GitHub repository, accessed as a GitHub App within its {@link InstallationLimits}.
  */
 public final class GitHubHost implements CodeHost {
     /** Keeps within GitHub's recommended maximum of 6 pushes a minute. */
@@ -50,28 +51,10 @@ public final class GitHubHost implements CodeHost {
 
     private static final int LEADER_GIT_READS_PER_SECOND = 6;
 
-    /** At most 1,200 batches an hour, each for one or two points, and one more if it reads permissions. */
-    private static final Duration MIN_READ_INTERVAL = Duration.ofSeconds(3);
-
-    /** A further page or a failed query delays the next batch by this much, so the points of an hour do not depend on them. */
-    private static final Duration EXTRA_QUERY_DELAY = Duration.ofMillis(1_500);
-
-    private static final int MAX_EXTRA_QUERY_COUNT = 40;
-
-    /** GitHub ends a query after 10 seconds with one of these statuses. */
-    private static final Set<Integer> TIMEOUT_STATUSES = Set.of(502, 504);
-
-    /** After a timeout, the batch size is halved. It then grows by one pull request in each such period. */
-    private static final Duration BATCH_GROWTH_INTERVAL = Duration.ofMinutes(1);
-
-    private record BatchLimit(int size, Instant since) {}
-
-    /** A new leader does not know its predecessor's writes. With a short window, both together stay below 80 a minute. */
-    private static final Duration WRITE_WINDOW = Duration.ofSeconds(5);
-
-    private static final int MAX_WRITES_PER_WINDOW = 6;
     private static final int RESERVED_WRITES_PER_WINDOW = 3;
-    private static final int MAX_COMMENTS_PER_HOUR = 400;
+
+    /** Cancellations of workflows count against the limit on comments, and leave this part of it. */
+    private static final int RESERVED_COMMENTS_PER_HOUR = 100;
 
     /** How long GitHub may take to notice that a pushed merge commit contains a pull request. */
     private static final Duration MERGE_DETECTION_TIMEOUT = Duration.ofMinutes(10);
@@ -80,41 +63,82 @@ public final class GitHubHost implements CodeHost {
     private final LandingConfig landing;
     private final GitHubApi api;
     private final GitHubReader reader;
-    private final WriteLimit writeLimit = new WriteLimit(MAX_WRITES_PER_WINDOW, WRITE_WINDOW, Ticker.systemTicker());
-    private final SlidingWindowLimit commentLimit =
-            new SlidingWindowLimit(MAX_COMMENTS_PER_HOUR, Duration.ofHours(1), Ticker.systemTicker());
+    private final GitHubCi ci;
+    private final InstallationLimits limits;
+    private final long writeKeyOffset;
     private final LoadingCache<String, Instant> detectionDeadlines = CacheBuilder.newBuilder()
             .expireAfterAccess(MERGE_DETECTION_TIMEOUT)
             .build(CacheLoader.from(() -> Instant.now().plus(MERGE_DETECTION_TIMEOUT)));
 
-    private final AtomicLong extraQueryDeadlineNs = new AtomicLong(System.nanoTime());
     private final Cache<String, Boolean> existingComments =
             CacheBuilder.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
-    private volatile BatchLimit batchLimit = new BatchLimit(GitHubReader.BATCH_SIZE, Instant.now());
+    private final BatchSizeLimit batchLimit = new BatchSizeLimit(GitHubReader.BATCH_SIZE);
 
     public GitHubHost(CodeHostConfig config, LandingConfig landing) {
-        this.landing = landing;
-        this.config = config;
-        this.api = new GitHubApi(config);
-        this.reader = new GitHubReader(api, config.label(), landing, this::recordExtraQuery);
+        this(config, landing, Ticker.systemTicker());
     }
 
-    /** Returns the git reads a second that remain for all workers. A follower only fetches once in 10 seconds. */
+    /** {@code ciTicker} is the clock for the read limits and the delays of {@link #getCi}. */
+    @VisibleForTesting
+    public GitHubHost(CodeHostConfig config, LandingConfig landing, Ticker ciTicker) {
+        this(config, landing, new InstallationLimits(ciTicker));
+    }
+
+    public GitHubHost(CodeHostConfig config, LandingConfig landing, InstallationLimits limits) {
+        this.landing = landing;
+        this.config = config;
+        this.limits = limits;
+        this.writeKeyOffset = limits.addRepository(config.repository());
+        this.api = new GitHubApi(config);
+        this.reader = new GitHubReader(api, config.label(), landing, limits::recordExtraQuery);
+        this.ci = new GitHubCi(api, this::tryAcquireCancellationPermit, limits);
+    }
+
+    private GitHubHost(GitHubHost other, String branch, LandingConfig landing) {
+        this.landing = landing;
+        this.config = other.config;
+        this.limits = other.limits;
+        this.writeKeyOffset = other.writeKeyOffset;
+        this.api = other.api;
+        this.reader = other.reader.forBranch(branch, landing);
+        this.ci = other.ci;
+    }
+
+    @Override
+    public CodeHost forBranch(String branch, LandingConfig branchLanding) {
+        return new GitHubHost(this, branch, branchLanding);
+    }
+
+    @Override
+    public Duration getMinPollInterval() {
+        return limits.getMinPollInterval();
+    }
+
+    @Override
+    public void acquireReadPermit() throws InterruptedException {
+        Thread.sleep(limits.reserveRead().toMillis());
+    }
+
+    /** Returns the git reads a second that remain for all workers. A follower is limited to one. */
     public static int computeWorkerReadLimit(int coordinatorCount) {
         return GIT_READS_PER_SECOND - LEADER_GIT_READS_PER_SECOND - (coordinatorCount - 1);
     }
 
     @Override
     public ReadLimits getReadLimits() {
-        BatchLimit limit = batchLimit;
-        long size =
-                limit.size() + Duration.between(limit.since(), Instant.now()).dividedBy(BATCH_GROWTH_INTERVAL);
         return new ReadLimits(
-                (int) Math.max(1, Math.min(size, GitHubReader.BATCH_SIZE)),
-                1,
-                MIN_READ_INTERVAL.plusNanos(Math.max(0, extraQueryDeadlineNs.get() - System.nanoTime())),
-                Optional.of(LEADER_GIT_READS_PER_SECOND),
-                1);
+                batchLimit.getSize(), 1, limits.getReadInterval(), Optional.of(LEADER_GIT_READS_PER_SECOND), 1);
+    }
+
+    @Override
+    public CiHost getCi() {
+        return ci;
+    }
+
+    private boolean tryAcquireCancellationPermit() {
+        return limits.comments.countRemaining() > RESERVED_COMMENTS_PER_HOUR
+                && limits.writes.tryAcquireSparePermit()
+                && limits.comments.tryAcquire();
     }
 
     @Override
@@ -123,8 +147,8 @@ public final class GitHubHost implements CodeHost {
     }
 
     @Override
-    public String getDefaultBranch() {
-        return reader.getDefaultBranch();
+    public String getMainlineBranch() {
+        return reader.getMainlineBranch();
     }
 
     @Override
@@ -154,20 +178,15 @@ public final class GitHubHost implements CodeHost {
             return reader.readBatch(numbers);
         } catch (CodeHostException e) {
             if (e.getHttpStatus() != 429) {
-                recordExtraQuery();
+                limits.recordExtraQuery();
             }
-            if (TIMEOUT_STATUSES.contains(e.getHttpStatus()) && numbers.size() > 1) {
-                batchLimit = new BatchLimit(numbers.size() / 2, Instant.now());
-            }
+            batchLimit.recordFailure(e, numbers.size());
             throw e;
         }
     }
 
-    private void recordExtraQuery() {
-        long nowNs = System.nanoTime();
-        long delayNs = EXTRA_QUERY_DELAY.toNanos();
-        extraQueryDeadlineNs.updateAndGet(deadlineNs ->
-                nowNs + Math.min(Math.max(0, deadlineNs - nowNs) + delayNs, MAX_EXTRA_QUERY_COUNT * delayNs));
+    private void acquireWritePermit(long number) {
+        limits.writes.acquirePermit(writeKeyOffset + number);
     }
 
     @Override
@@ -175,7 +194,8 @@ public final class GitHubHost implements CodeHost {
         return MergedPullRequest.findByCommit(
                 api.listPages("/commits/" + commit + "/pulls").stream().map(this::addMergeCommit),
                 commit,
-                api::listPages);
+                api::listPages,
+                pull -> Optional.empty());
     }
 
     /** Version 2026-03-10 of the REST API has no {@code merge_commit_sha}. */
@@ -197,8 +217,21 @@ public final class GitHubHost implements CodeHost {
     }
 
     @Override
+    public Optional<String> findRefCommit(String ref) {
+        return Optional.ofNullable(
+                api.queryRepository("ref(qualifiedName: $ref) { target { oid } }", Map.of("ref", ref))
+                        .at("/ref/target/oid")
+                        .textValue());
+    }
+
+    @Override
     public void requireAvailability() {
         api.queryRepository("defaultBranchRef { name }", Map.of());
+    }
+
+    @Override
+    public Optional<Long> findRepositoryId(String name) {
+        return RepositoryAccess.findRepositoryId(api.server, name);
     }
 
     @Override
@@ -228,7 +261,7 @@ public final class GitHubHost implements CodeHost {
                                 "completed",
                                 "conclusion",
                                 Ascii.toLowerCase(status.state().name())));
-        writeLimit.acquirePermit(pullRequest.number());
+        acquireWritePermit(pullRequest.number());
         Long checkRunId = reader.findCheckRunId(pullRequest.headCommit());
         // A completed check run cannot be reopened, but a new one with the same name replaces it.
         if (checkRunId != null && pullRequest.hasPendingStatus()) {
@@ -246,20 +279,20 @@ public final class GitHubHost implements CodeHost {
 
     @Override
     public boolean hasSpareWriteCapacity() {
-        return writeLimit.countSparePermits() > RESERVED_WRITES_PER_WINDOW;
+        return limits.writes.countSparePermits() > RESERVED_WRITES_PER_WINDOW;
     }
 
     /** Omits the comment beyond the hourly limit. The check run has the same reason and link. */
     @Override
     public void addCommentOnce(long number, String key, String markdown) {
         String path = "/issues/" + number + "/comments";
-        if (existingComments.getIfPresent(path + key) != null || commentLimit.countRemaining() == 0) {
+        if (existingComments.getIfPresent(path + key) != null || limits.comments.countRemaining() == 0) {
             return;
         }
-        writeLimit.acquirePermit(number);
+        acquireWritePermit(number);
         if (!Comments.containsKey(api.listPages(path), key)) {
             api.repositoryWrites.sendJson("POST", path, Comments.createRequestBody(key, markdown));
-            commentLimit.tryAcquire();
+            limits.comments.tryAcquire();
         }
         existingComments.put(path + key, true);
     }
@@ -267,7 +300,7 @@ public final class GitHubHost implements CodeHost {
     @Override
     public void removeLabel(PullRequest pullRequest) {
         long number = pullRequest.number();
-        writeLimit.acquirePermit(number);
+        acquireWritePermit(number);
         // A user can add the label again during that wait.
         if (readBatch(List.of(number)).stream()
                 .noneMatch(current -> Objects.equals(current.labelEvent(), pullRequest.labelEvent()))) {
@@ -279,10 +312,10 @@ public final class GitHubHost implements CodeHost {
 
     @Override
     public void retargetPullRequest(long number) {
-        // Landing waits for this write, so it may use the margin between writeLimit and GitHub's limit.
-        writeLimit.recordUrgentWrite();
+        // Landing waits for this write, so it may use the margin between limits.writes and GitHub's limit.
+        limits.writes.recordUrgentWrite();
         Runnable update =
-                () -> api.repositoryWrites.sendJson("PATCH", "/pulls/" + number, Map.of("base", getDefaultBranch()));
+                () -> api.repositoryWrites.sendJson("PATCH", "/pulls/" + number, Map.of("base", getMainlineBranch()));
         try {
             update.run();
         } catch (CodeHostException e) {
@@ -305,8 +338,13 @@ public final class GitHubHost implements CodeHost {
     }
 
     @Override
+    public Map<Long, String> listOpenBases(String headBranch) {
+        return reader.listOpenBases(headBranch);
+    }
+
+    @Override
     public boolean tryDeleteBranch(PullRequest pullRequest, String branch) {
-        writeLimit.acquirePermit(pullRequest.number());
+        acquireWritePermit(pullRequest.number());
         // A pull request can start to use the branch during that wait. The deletion itself fails if the branch has
         // moved.
         BranchUsage usage = reader.readBranchUsage(pullRequest, branch);
@@ -322,7 +360,7 @@ public final class GitHubHost implements CodeHost {
         if (awaitsDetection(pullRequest)) {
             return false;
         }
-        writeLimit.acquirePermit(pullRequest.number());
+        acquireWritePermit(pullRequest.number());
         if (!reader.readHeadCommit(pullRequest.number()).equals(pullRequest.headCommit())) {
             return false;
         }
@@ -337,11 +375,15 @@ public final class GitHubHost implements CodeHost {
     }
 
     @Override
-    public List<SetupRequirement> listSetupRequirements(Optional<Token> administratorToken, List<URI> webhookUrls) {
+    public List<SetupRequirement> listSetupRequirements(
+            Optional<Token> administratorToken,
+            List<URI> webhookUrls,
+            Optional<CiConfig> ciConfig,
+            List<QueueBranch> branches) {
         JsonClient administrator = administratorToken
                 .map(token -> JsonClient.forRepository(config, token::value))
                 .orElse(api.repository);
-        return new GitHubSetup(config, landing, api, administrator).listRequirements(webhookUrls);
+        return new GitHubSetup(config, landing, api, administrator).listRequirements(webhookUrls, ciConfig, branches);
     }
 
     private boolean awaitsDetection(PullRequest landed) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Streams;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CommitStatus;
@@ -65,27 +66,51 @@ final class GitHubReader {
     private final GitHubActors actors;
     private final GitHubChecks checks;
     private final GitHubPager pager;
-    private final Cache<String, Long> checkRunIdsByCommit =
-            CacheBuilder.newBuilder().maximumSize(MAX_CHECK_RUN_ID_COUNT).build();
+    private final Cache<String, Long> checkRunIdsByCommit;
 
-    /** {@code pageListener} is called for each query that a batch needs besides its first. */
+    /** Creates a reader for the default branch. {@code pageListener} is called for each query that a batch needs besides its first. */
     GitHubReader(GitHubApi api, String label, LandingConfig landing, Runnable pageListener) {
-        this.pager = new GitHubPager(api, pageListener);
+        this(
+                api,
+                label,
+                "",
+                landing,
+                new GitHubPager(api, pageListener),
+                new GitHubActors(api, SETTINGS_MAX_AGE),
+                CacheBuilder.newBuilder().maximumSize(MAX_CHECK_RUN_ID_COUNT).build());
+    }
+
+    private GitHubReader(
+            GitHubApi api,
+            String label,
+            String branch,
+            LandingConfig landing,
+            GitHubPager pager,
+            GitHubActors actors,
+            Cache<String, Long> checkRunIdsByCommit) {
+        this.pager = pager;
         this.api = api;
         this.label = label;
-        this.rules = Suppliers.memoizeWithExpiration(() -> GitHubRules.readRules(api, landing), SETTINGS_MAX_AGE);
+        this.checkRunIdsByCommit = checkRunIdsByCommit;
+        this.rules =
+                Suppliers.memoizeWithExpiration(() -> GitHubRules.readRules(api, branch, landing), SETTINGS_MAX_AGE);
         String mergeType = "(mergeType: " + landing.mergeMethod().name() + ") ";
         this.messageSelection = "viewerMergeHeadlineText" + mergeType + "viewerMergeBodyText" + mergeType;
-        this.actors = new GitHubActors(api, SETTINGS_MAX_AGE);
+        this.actors = actors;
         this.checks = new GitHubChecks(api, actors);
+    }
+
+    /** See {@link CodeHost#forBranch}. */
+    GitHubReader forBranch(String branch, LandingConfig landing) {
+        return new GitHubReader(api, label, branch, landing, pager, actors, checkRunIdsByCommit);
     }
 
     GitHubRules getRules() {
         return rules.get();
     }
 
-    String getDefaultBranch() {
-        return rules.get().defaultBranch();
+    String getMainlineBranch() {
+        return rules.get().branch();
     }
 
     /** Returns the id of mergeq's check run on {@code commit}, as of the latest read. */
@@ -135,7 +160,8 @@ final class GitHubReader {
         }
         List<JsonNode> pulls =
                 Json.streamElements(repository).filter(JsonNode::isObject).toList();
-        connections.forEach(connection -> pager.readRemainingPages(pulls, connection));
+        connections.forEach(
+                connection -> pager.readRemainingPages(GitHubPager.ObjectType.PULL_REQUEST, pulls, connection));
         Set<String> writers = actors.collectWriters(pulls.stream()
                 .flatMap(pull -> findLabelEvent(pull, label).stream())
                 .map(event -> event.path("actor"))
@@ -153,7 +179,7 @@ final class GitHubReader {
 
     private PullRequest parsePullRequest(JsonNode pull, Set<String> writers, GitHubRules current) {
         String headCommit = pull.path("headRefOid").asText();
-        Optional<JsonNode> ownCheck = GitHubChecks.listHeadChecks(pull).stream()
+        Optional<JsonNode> ownCheck = checks.listHeadChecks(pull).stream()
                 .filter(checks::isOwnCheck)
                 .max(Comparator.comparingLong(check -> check.path("databaseId").asLong()));
         Optional<JsonNode> labelEvent = findLabelEvent(pull, label);
@@ -180,7 +206,10 @@ final class GitHubReader {
                         .map(event -> {
                             String login = GitHubActors.formatLogin(event.path("actor"));
                             return new PullRequest.LabelEvent(
-                                    event.path("id").asText(), login, writers.contains(login));
+                                    event.path("id").asText(),
+                                    GitHubTimeline.parseTime(event.path("createdAt")),
+                                    login,
+                                    writers.contains(login));
                         })
                         .orElse(null),
                 labelEvent
@@ -188,6 +217,7 @@ final class GitHubReader {
                         .map(event -> new PullRequest.UrgentLabel(
                                 event.path("id").asText(), GitHubActors.formatLogin(event.path("actor"))))
                         .orElse(null),
+                Json.containsName(pull.at("/labels/nodes"), CodeHostConfig.formatLowPriorityLabel(label)),
                 labelEvent.isEmpty()
                         ? PullRequest.Requirements.NOT_READ
                         : new GitHubRequirements(pull, current, checks, actors).createRequirements(),
@@ -208,11 +238,14 @@ final class GitHubReader {
     }
 
     CodeHost.BranchUsage readBranchUsage(PullRequest pullRequest, String branch) {
+        String childSelection =
+                "pullRequests(%s, states: [OPEN], baseRefName: $branch) { pageInfo { hasNextPage endCursor } nodes { number } }";
         JsonNode repository = api.queryRepository(
                 """
         deleteBranchOnMerge
         ref(qualifiedName: $ref) { %s associatedPullRequests(first: 2, states: [OPEN]) { nodes { number } } }
-        pullRequests(first: 100, states: [OPEN], baseRefName: $branch) { pageInfo { hasNextPage } nodes { number } }""".formatted(BRANCH_SELECTION), Map.of("ref", "refs/heads/" + branch, "branch", branch));
+        %s""".formatted(BRANCH_SELECTION, childSelection.formatted("first: 100")),
+                Map.of("ref", "refs/heads/" + branch, "branch", branch));
         PullRequest.BaseBranch head = parseBranch(branch, repository.path("ref"));
         if (head.isProtected() || head.commit().isEmpty()) {
             return CodeHost.BranchUsage.NONE;
@@ -220,19 +253,28 @@ final class GitHubReader {
         if (!head.commit().equals(pullRequest.headCommit())) {
             return CodeHost.BranchUsage.MOVED;
         }
+        Json.requireValue(repository, "/pullRequests/nodes");
         return new CodeHost.BranchUsage(
-                listNumbers(repository.path("pullRequests")),
+                listNumbers(api.listNodes(repository, childSelection, Map.of("branch", branch), "/pullRequests")),
                 repository.path("deleteBranchOnMerge").asBoolean()
-                        && !repository.at("/pullRequests/pageInfo/hasNextPage").asBoolean()
-                        && listNumbers(repository.at("/ref/associatedPullRequests")).stream()
+                        && listNumbers(Json.requireValue(repository, "/ref/associatedPullRequests/nodes")).stream()
                                 .allMatch(number -> number == pullRequest.number()),
                 /* moved= */ false);
     }
 
-    private static List<Long> listNumbers(JsonNode connection) {
-        return Json.streamElements(Json.requireValue(connection, "/nodes"))
-                .map(node -> node.path("number").asLong())
-                .toList();
+    Map<Long, String> listOpenBases(String headBranch) {
+        String selection =
+                "pullRequests(%s, states: [OPEN], headRefName: $branch) { pageInfo { hasNextPage endCursor } nodes { number isCrossRepository baseRefName } }";
+        return api.queryNodes(selection, Map.of("branch", headBranch), "/pullRequests").stream()
+                .filter(pull -> !pull.path("isCrossRepository").asBoolean())
+                .collect(Collectors.toMap(
+                        pull -> pull.path("number").asLong(),
+                        pull -> Json.requireValue(pull, "/baseRefName").asText(),
+                        (earlier, later) -> later));
+    }
+
+    private static List<Long> listNumbers(Iterable<JsonNode> nodes) {
+        return Streams.stream(nodes).map(node -> node.path("number").asLong()).toList();
     }
 
     private static PullRequest.BaseBranch parseBranch(String name, JsonNode ref) {

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 record GitHubRequirements(JsonNode pull, GitHubRules rules, GitHubChecks checks, GitHubActors actors) {
     PullRequest.Requirements createRequirements() {
         List<BranchRules.Check> results = Stream.concat(
-                        GitHubChecks.listHeadChecks(pull).stream(), GitHubChecks.listTestMergeChecks(pull).stream())
+                        checks.listHeadChecks(pull).stream(), checks.listTestMergeChecks(pull).stream())
                 .filter(check -> !checks.isOwnCheck(check)
                         && rules.rules().requiredChecks().stream()
                                 .anyMatch(required -> required.name().equals(GitHubChecks.getName(check))))
@@ -46,11 +46,10 @@ record GitHubRequirements(JsonNode pull, GitHubRules rules, GitHubChecks checks,
                             review.at("/author/login").asText(),
                             review.path("state").asText().equals("APPROVED"),
                             review.at("/commit/oid").asText(),
-                            !baseBranch.equals(rules.defaultBranch()) && timeline.hasReplacedBase(time)
-                                    ? ""
-                                    : baseBranch,
+                            !baseBranch.equals(rules.branch()) && timeline.hasReplacedBase(time) ? "" : baseBranch,
                             time,
-                            Instant.ofEpochSecond(time));
+                            Instant.ofEpochSecond(time),
+                            rules.keepsApprovals());
                 })
                 .toList();
     }
@@ -67,7 +66,7 @@ record GitHubRequirements(JsonNode pull, GitHubRules rules, GitHubChecks checks,
             return Optional.of("a review thread is unresolved");
         }
         return pull.path("reviewDecision")
-                        .asText(rules.needsReviewDecision() && targetsDefaultBranch() ? "" : "APPROVED")
+                        .asText(rules.needsReviewDecision() && targetsMainline() ? "" : "APPROVED")
                         .equals("APPROVED")
                 ? Optional.empty()
                 : Optional.of("GitHub requires a further review, such as that of a code owner or of the last push");
@@ -96,10 +95,10 @@ record GitHubRequirements(JsonNode pull, GitHubRules rules, GitHubChecks checks,
     }
 
     private boolean isApprovedByGitHub() {
-        return targetsDefaultBranch() && pull.path("reviewDecision").asText().equals("APPROVED");
+        return targetsMainline() && pull.path("reviewDecision").asText().equals("APPROVED");
     }
 
-    private boolean targetsDefaultBranch() {
-        return pull.path("baseRefName").asText().equals(rules.defaultBranch());
+    private boolean targetsMainline() {
+        return pull.path("baseRefName").asText().equals(rules.branch());
     }
 }

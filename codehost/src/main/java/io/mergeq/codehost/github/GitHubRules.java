@@ -19,30 +19,31 @@ import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 
 /**
- * What the rulesets and the classic branch protection of a GitHub repository's default branch require together.
+ * What the rulesets and the classic branch protection of a queue's branch require together.
  *
  * @param needsCodeOwners whether code owners must approve
  * @param needsReviewDecision whether a rule applies that only GitHub's {@code reviewDecision} reflects
  * @param needsExtraApproval whether a pull request that is attributed to no person needs one more approval
  * @param needsResolvedThreads whether every review thread must be resolved
+ * @param keepsApprovals whether an approval still counts after a push
  */
 record GitHubRules(
-        String defaultBranch,
+        String branch,
         BranchRules rules,
         boolean needsCodeOwners,
         boolean needsReviewDecision,
         boolean needsExtraApproval,
         boolean needsResolvedThreads,
+        boolean keepsApprovals,
         List<String> unsupportedRules) {
     private static final String CLASSIC_SELECTION = """
-            requiresApprovingReviews requiredApprovingReviewCount requiresCodeOwnerReviews requireLastPushApproval
+            requiresApprovingReviews requiredApprovingReviewCount requiresCodeOwnerReviews requireLastPushApproval dismissesStaleReviews
             requiresConversationResolution requiresStatusChecks requiredStatusCheckContexts
             requiresDeployments requiresLinearHistory requiresCommitSignatures lockBranch restrictsPushes
             bypassPullRequestAllowances(first: 100) { nodes { actor { ... on App { databaseId } } } }
             pushAllowances(first: 100) { nodes { actor { ... on App { databaseId } } } }""";
-    private static final String SELECTION = """
-            mergeCommitAllowed squashMergeAllowed
-            defaultBranchRef { name rules(first: 100) { nodes { type } } branchProtectionRule { %s } }""".formatted(CLASSIC_SELECTION);
+    private static final String BRANCH_SELECTION =
+            "name rules(first: 100) { nodes { type } } branchProtectionRule { " + CLASSIC_SELECTION + " }";
 
     /** A landing cannot violate these rules. The App's bypass of {@code update} is what permits its pushes. */
     private static final Set<String> SATISFIED_TYPES = Set.of(
@@ -60,12 +61,18 @@ record GitHubRules(
                     + "|required_(approving_review_count|review_thread_resolution|reviewers|status_checks)|automatic_copilot_code_review_enabled"
                     + "|do_not_enforce_on_create|strict_required_status_checks_policy|require_extra_approval_for_unattributed_changes");
 
-    static GitHubRules readRules(GitHubApi api, LandingConfig landing) {
-        JsonNode repository = api.queryRepository(SELECTION, Map.of());
-        String name = Json.requireValue(repository, "/defaultBranchRef/name").asText();
-        JsonNode classic = repository.at("/defaultBranchRef/branchProtectionRule");
+    /** Reads the rules of {@code branchName}, or if that is empty of the default branch. */
+    static GitHubRules readRules(GitHubApi api, String branchName, LandingConfig landing) {
+        JsonNode repository = api.queryRepository(
+                "mergeCommitAllowed squashMergeAllowed "
+                        + (branchName.isEmpty() ? "defaultBranchRef" : "ref(qualifiedName: $ref)") + " { "
+                        + BRANCH_SELECTION + " }",
+                branchName.isEmpty() ? Map.of() : Map.of("ref", "refs/heads/" + branchName));
+        String pointer = branchName.isEmpty() ? "/defaultBranchRef" : "/ref";
+        String name = Json.requireValue(repository, pointer + "/name").asText();
+        JsonNode classic = repository.at(pointer + "/branchProtectionRule");
         List<JsonNode> rules = api.listBranchRules(name);
-        requireCompleteList(rules, repository.at("/defaultBranchRef/rules"));
+        requireCompleteList(rules, repository.at(pointer + "/rules"));
         int approvalCount = classic.path("requiresApprovingReviews").asBoolean()
                 ? classic.path("requiredApprovingReviewCount").asInt()
                 : 0;
@@ -93,22 +100,29 @@ record GitHubRules(
                         || rules.stream()
                                 .anyMatch(rule ->
                                         rule.path("parameters").path(parameter).asBoolean());
+        boolean needsLastPushApproval = isEnabled.test("requireLastPushApproval", "require_last_push_approval");
         return new GitHubRules(
                 name,
                 new BranchRules(approvalCount, checks),
                 isEnabled.test("requiresCodeOwnerReviews", "require_code_owner_review"),
-                isEnabled.test("requireLastPushApproval", "require_last_push_approval"),
+                needsLastPushApproval,
                 approvalCount > 0 && isEnabled.test("", "require_extra_approval_for_unattributed_changes"),
                 isEnabled.test("requiresConversationResolution", "required_review_thread_resolution"),
+                !needsLastPushApproval && !isEnabled.test("dismissesStaleReviews", "dismiss_stale_reviews_on_push"),
                 unsupported);
     }
 
     /** Names the parts of a classic branch protection that refuse the App's pushes to the fence, which need not exist yet. */
     static List<String> listFenceRestrictions(GitHubApi api, LandingConfig landing) {
-        JsonNode protections = api.queryRepository(
-                "branchProtectionRules(first: 100) { nodes { pattern " + CLASSIC_SELECTION + " } }", Map.of());
+        String selection = "branchProtectionRules(%s) { pageInfo { hasNextPage endCursor } nodes { pattern "
+                + CLASSIC_SELECTION + " } }";
+        List<JsonNode> protections = api.listNodes(
+                api.queryRepository(selection.formatted("first: 100"), Map.of()),
+                selection,
+                Map.of(),
+                "/branchProtectionRules");
         // A rule with the exact name takes precedence, and otherwise the oldest one.
-        return Json.streamElements(protections.at("/branchProtectionRules/nodes"))
+        return protections.stream()
                 .filter(rule -> matchesFence(rule.path("pattern").asText()))
                 .min(Comparator.comparing(rule -> !rule.path("pattern").asText().equals(LandingConfig.FENCE_BRANCH)))
                 .stream()
@@ -136,7 +150,7 @@ record GitHubRules(
             if (connection.findValuesAsText("type").contains(Ascii.toUpperCase(type))
                     && rules.stream()
                             .noneMatch(rule -> rule.path("type").asText().equals(type))) {
-                throw new CodeHostException("GitHub's list of the default branch's rules omits the rule " + type);
+                throw new CodeHostException("GitHub's list of the branch's rules omits the rule " + type);
             }
         }
     }

@@ -5,15 +5,19 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
+import io.mergeq.codehost.QueueBranch;
 import io.mergeq.codehost.SetupChange;
 import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.codehost.WebhookHint;
+import io.mergeq.codehost.ci.CiSetup;
+import io.mergeq.config.CiConfig;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.LandingConfig;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -24,41 +28,61 @@ import java.util.stream.Stream;
  */
 record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, JsonClient administrator) {
     private static final List<String> WRITE_PERMISSIONS = List.of("contents", "pull_requests", "checks", "workflows");
-    private static final List<String> READ_PERMISSIONS = List.of("statuses", "administration", "actions");
+    private static final List<String> READ_PERMISSIONS = List.of("statuses", "administration");
     private static final List<String> EVENTS = List.of("pull_request", "pull_request_review", "check_run", "status");
 
-    List<SetupRequirement> listRequirements(List<URI> webhookUrls) {
+    List<SetupRequirement> listRequirements(List<URI> webhookUrls, Optional<CiConfig> ci, List<QueueBranch> branches) {
         JsonNode installation = api.app.readInstallation();
         String defaultBranch =
                 Json.requireValue(api.repository.getJson(""), "/default_branch").asText();
         List<SetupRequirement> requirements = new ArrayList<>();
         WRITE_PERMISSIONS.forEach(name -> requirements.add(requirePermission(installation, name, "write")));
         READ_PERMISSIONS.forEach(name -> requirements.add(requirePermission(installation, name, "read")));
+        boolean usesActions = ci.filter(CiConfig::usesActions).isPresent();
+        requirements.add(requirePermission(installation, "actions", usesActions ? "write" : "read"));
+        List<String> events = Stream.concat(EVENTS.stream(), usesActions ? Stream.of("workflow_run") : Stream.empty())
+                .toList();
         requirements.add(new SetupRequirement(
-                "the App subscribes to the events " + String.join(", ", EVENTS),
-                () -> Json.listTexts(installation.path("events")).containsAll(EVENTS),
+                "the App subscribes to the events " + String.join(", ", events),
+                () -> Json.listTexts(installation.path("events")).containsAll(events),
                 null));
         requirements.add(requireLabel(config.label(), "1f6feb"));
         requirements.add(requireLabel(CodeHostConfig.formatUrgentLabel(config.label()), "d1242f"));
+        requirements.add(requireLabel(CodeHostConfig.formatLowPriorityLabel(config.label()), "6e7781"));
         requirements.add(SetupRequirement.requireFenceName(this::hasConflictingBranch));
-        for (String branch : List.of(LandingConfig.FENCE_BRANCH, defaultBranch)) {
-            requirements.add(new SetupRequirement(
-                    "a ruleset restricts updates of branch " + branch,
-                    () -> api.listBranchRules(branch).stream()
-                            .anyMatch(rule -> rule.path("type").asText().equals("update")),
-                    () -> createRuleset(branch),
-                    /* locksBranch= */ true));
-            requirements.add(new SetupRequirement(
-                    "the App may always bypass every ruleset of branch " + branch,
-                    () -> canBypassRulesets(branch),
-                    null));
+        requirements.addAll(requireRuleset(LandingConfig.FENCE_BRANCH, LandingConfig.FENCE_BRANCH));
+        if (ci.isPresent()) {
+            requirements.addAll(requireRuleset(CiSetup.BRANCH_DIRECTORY + "/**/*", CiSetup.SAMPLE_BRANCH));
         }
-        SetupRequirement.requireRemoval(GitHubRules.readRules(api, landing).unsupportedRules())
-                .forEach(requirements::add);
+        for (QueueBranch branch : branches) {
+            String name = branch.resolveName(defaultBranch);
+            branch.findOwnFence(defaultBranch).ifPresent(fence -> requirements.addAll(requireRuleset(fence, fence)));
+            requirements.addAll(requireRuleset(name, name));
+            SetupRequirement.requireRemoval(
+                            branch,
+                            GitHubRules.readRules(api, branch.name(), branch.landing())
+                                    .unsupportedRules())
+                    .forEach(requirements::add);
+        }
         SetupRequirement.requireRemoval(GitHubRules.listFenceRestrictions(api, landing))
                 .forEach(requirements::add);
         webhookUrls.stream().findFirst().map(this::requireWebhook).ifPresent(requirements::add);
         return requirements;
+    }
+
+    /** Requires that only the App can update the branches that match {@code pattern}, of which {@code branch} is one. */
+    private List<SetupRequirement> requireRuleset(String pattern, String branch) {
+        return List.of(
+                new SetupRequirement(
+                        "a ruleset restricts updates of branch " + pattern,
+                        () -> api.listBranchRules(branch).stream()
+                                .anyMatch(rule -> rule.path("type").asText().equals("update")),
+                        () -> createRuleset(pattern),
+                        /* locksBranch= */ true),
+                new SetupRequirement(
+                        "the App may always bypass every ruleset of branch " + pattern,
+                        () -> canBypassRulesets(branch),
+                        null));
     }
 
     private static SetupRequirement requirePermission(JsonNode installation, String name, String level) {
@@ -125,7 +149,7 @@ record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, 
                         "the ruleset for branch " + branch, "/rulesets/" + ruleset.path("id"))
                 .withExpectedFields(((ObjectNode) ruleset).retain("rules", "conditions"));
         // The queue creates the fence later. Changes are undone in reverse order.
-        return branch.equals(LandingConfig.FENCE_BRANCH)
+        return branch.startsWith(LandingConfig.FENCE_BRANCH)
                 ? List.of(
                         SetupChange.forCreation(
                                 "branch " + branch, "/git/refs/" + JsonClient.encodeText("heads/" + branch)),

@@ -58,8 +58,10 @@ final class WriteLimit {
             for (long nowNs = startNs; countPredecessors(sequence) >= permits.countRemaining(); nowNs = ticker.read()) {
                 if (countPredecessors(sequence) >= (long) MAX_WAIT_WINDOW_COUNT * maxCount
                         || nowNs - startNs > MAX_WAIT_WINDOW_COUNT * window.toNanos()) {
-                    throw new CodeHostException("a write to GitHub is deferred, because " + maxCount
-                            + " were sent within " + window.toSeconds() + " s and others are waiting");
+                    throw new CodeHostException(
+                            "a write to GitHub is deferred, because " + maxCount + " were sent within "
+                                    + window.toSeconds() + " s and others are waiting",
+                            429);
                 }
                 wait(POLL_INTERVAL_MS);
             }
@@ -77,6 +79,11 @@ final class WriteLimit {
     /** Counts a write that cannot wait, if the window has room for it. */
     synchronized void recordUrgentWrite() {
         permits.tryAcquire();
+    }
+
+    /** Takes a permit that no waiting write needs, or returns false. */
+    synchronized boolean tryAcquireSparePermit() {
+        return countSparePermits() > 0 && permits.tryAcquire();
     }
 
     /** Returns the permits that no waiting write needs. */

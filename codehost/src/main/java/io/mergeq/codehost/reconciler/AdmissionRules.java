@@ -3,7 +3,7 @@ package io.mergeq.codehost.reconciler;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.PullRequest;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.git.PullRequestOrigin;
 import java.util.List;
 import java.util.Optional;
@@ -60,7 +60,7 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue, ApprovalRules appro
         Optional<QueueEntry> base = Optional.ofNullable(origin.baseChangeId())
                 .flatMap(id -> queue.findEntry(new ChangeId(id)))
                 .filter(QueueEntry::isPendingOrLanded);
-        if (!targetsDefaultBranch(pullRequest)
+        if (!targetsMainline(pullRequest)
                 && base.filter(parent -> isBranchOf(parent, pullRequest.base())).isEmpty()) {
             // The default branch may have been renamed since pullRequest was read.
             Optional<PullRequest> renamed = readPullRequest(pullRequest.number())
@@ -71,8 +71,8 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue, ApprovalRules appro
                     : Optional.of(describeWrongBase(pullRequest));
         }
         // A base without a commit was deleted, and counts as protected only because its protection is unknown.
-        if (!targetsDefaultBranch(pullRequest)
-                && pullRequest.base().isProtected()
+        if (!targetsMainline(pullRequest)
+                && isDestination(pullRequest.base())
                 && !pullRequest.base().commit().isEmpty()) {
             return Optional.of(describeWrongBase(pullRequest));
         }
@@ -86,7 +86,11 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue, ApprovalRules appro
     /** Returns whether the label that {@code pullRequest} has now is the one that created {@code entry}. */
     static boolean isRequestedBy(QueueEntry entry, PullRequest pullRequest) {
         PullRequest.LabelEvent labelEvent = pullRequest.labelEvent();
-        return labelEvent != null && labelEvent.id().equals(entry.origin().labelEventId());
+        PullRequestOrigin origin = entry.origin();
+        // A host that is restored from a backup assigns the ids of events and the numbers of pull requests again.
+        return labelEvent != null
+                && labelEvent.id().equals(origin.labelEventId())
+                && (origin.labelTimeS() == 0 || origin.labelTimeS() == labelEvent.timeS());
     }
 
     /** Returns whether the host has recorded a force-push or a reopening since the submission of {@code entry}. */
@@ -95,11 +99,11 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue, ApprovalRules appro
         return startTime > 0 && pullRequest.history().get().recordedRewriteTime() > startTime;
     }
 
-    boolean targetsDefaultBranch(PullRequest pullRequest) {
-        return pullRequest.base().name().equals(host.getDefaultBranch());
+    boolean targetsMainline(PullRequest pullRequest) {
+        return pullRequest.base().name().equals(host.getMainlineBranch());
     }
 
-    /** Makes {@code pullRequest} target the default branch. Hosts refuse if its branch already has such a pull request. */
+    /** Makes {@code pullRequest} target the mainline. Hosts refuse if its branch already has such a pull request. */
     Optional<String> tryRetarget(PullRequest pullRequest) {
         try {
             host.retargetPullRequest(pullRequest.number());
@@ -107,23 +111,31 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue, ApprovalRules appro
         } catch (CodeHostException e) {
             // Gitea has status 500 for a new base that already has the head.
             if (e.getHttpStatus() == 500 && queue.getRepository().isOnMainline(pullRequest.headCommit())) {
-                return Optional.of("its commits are already on " + host.getDefaultBranch());
+                return Optional.of("its commits are already on " + host.getMainlineBranch());
             }
             if (e.getHttpStatus() != 409 && e.getHttpStatus() != 422) {
                 throw e;
             }
             // Of two concurrent requests, Gitea refuses the second as a duplicate of the pull request itself.
             return readPullRequest(pullRequest.number())
-                            .filter(this::targetsDefaultBranch)
+                            .filter(this::targetsMainline)
                             .isPresent()
                     ? Optional.empty()
-                    : Optional.of("the code host refuses to change the base to " + host.getDefaultBranch());
+                    : Optional.of("the code host refuses to change the base to " + host.getMainlineBranch());
         }
     }
 
+    /** A protected branch, such as a release branch, or one with a queue, is a destination of its own and never part of a stack. */
+    boolean isDestination(PullRequest.BaseBranch branch) {
+        return branch.isProtected() || queue.isQueueBranch(branch.name());
+    }
+
     String describeWrongBase(PullRequest pullRequest) {
-        return "the pull request targets " + pullRequest.base().name() + ", which is neither " + host.getDefaultBranch()
-                + " nor the unprotected branch of a queued pull request";
+        String base = pullRequest.base().name();
+        return queue.isQueueBranch(base)
+                ? "its base has changed to " + base
+                : "the pull request targets " + base
+                        + ", which has no queue and is not the unprotected branch of a queued pull request";
     }
 
     /** Returns whether {@code branch} is the head branch of {@code entry}, which may have been renamed. */

@@ -9,7 +9,7 @@ import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.Caches;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.PullRequest;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.git.ModifiedPaths;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -51,8 +51,41 @@ final class ApprovalRules {
      */
     Optional<String> findUnmetRequirement(
             PullRequest pullRequest, List<String> stackedApprovers, @Nullable QueueEntry submitted) {
-        List<BranchRules.Review> counted =
-                new ArrayList<>(pullRequest.requirements().reviews());
+        List<BranchRules.Review> reviews = pullRequest.requirements().reviews();
+        Optional<String> reason = findUnmetRequirement(pullRequest, reviews, stackedApprovers, submitted);
+        if (reason.isEmpty()) {
+            return reason;
+        }
+        List<BranchRules.Review> keptReviews = reviews.stream()
+                .map(review -> keepApproval(pullRequest, review))
+                .toList();
+        return keptReviews.equals(reviews)
+                ? reason
+                : findUnmetRequirement(pullRequest, keptReviews, stackedApprovers, submitted);
+    }
+
+    /** Applies the approval of an earlier commit to the head, if the host's rules keep it and the diff is the same. */
+    private BranchRules.Review keepApproval(PullRequest pullRequest, BranchRules.Review review) {
+        BranchRules.Review kept = review.applyToCommit(pullRequest.headCommit());
+        return !kept.equals(review)
+                        && review.baseBranch().equals(host.getMainlineBranch())
+                        && pullRequest.base().name().equals(review.baseBranch())
+                        && queue.getRepository()
+                                .hasSameDiff(
+                                        review.commit(),
+                                        review.submittedAt(),
+                                        pullRequest.headCommit(),
+                                        pullRequest.base().commit())
+                ? kept
+                : review;
+    }
+
+    private Optional<String> findUnmetRequirement(
+            PullRequest pullRequest,
+            List<BranchRules.Review> reviews,
+            List<String> stackedApprovers,
+            @Nullable QueueEntry submitted) {
+        List<BranchRules.Review> counted = new ArrayList<>(reviews);
         Optional<String> reason = evaluateReviews(pullRequest, counted, submitted);
         if (reason.isPresent()) {
             return reason;
@@ -68,11 +101,11 @@ final class ApprovalRules {
         return reason.isPresent() || submitted == null ? reason : describeUnshownEdits(pullRequest, counted, submitted);
     }
 
-    /** Returns the approvals of the head commit whose diff was not against the default branch. */
+    /** Returns the approvals of the head commit whose diff was not against the mainline. */
     List<BranchRules.Review> listStackedApprovals(PullRequest pullRequest) {
         return pullRequest.requirements().reviews().stream()
                 .filter(review -> review.approvesCommit(pullRequest.headCommit())
-                        && !review.baseBranch().equals(host.getDefaultBranch()))
+                        && !review.baseBranch().equals(host.getMainlineBranch()))
                 .toList();
     }
 
@@ -97,7 +130,7 @@ final class ApprovalRules {
     private List<String> listUnshownPaths(PullRequest pullRequest, BranchRules.Review review, QueueEntry entry) {
         PullRequestRepository repository = queue.getRepository();
         String parentId = entry.origin().baseChangeId();
-        if (parentId == null || review.baseBranch().equals(host.getDefaultBranch())) {
+        if (parentId == null || review.baseBranch().equals(host.getMainlineBranch())) {
             return repository.listUnshownPaths(
                     entry.id(), showedOnlyOwnCommits(pullRequest, review, entry) ? MAX_TIME : review.submittedAt());
         }
@@ -108,7 +141,7 @@ final class ApprovalRules {
     /** Returns whether the host's record proves that the mainline had all other commits of {@code entry} before {@code review}. */
     private boolean showedOnlyOwnCommits(PullRequest pullRequest, BranchRules.Review review, QueueEntry entry) {
         PullRequest.HeadHistory history = pullRequest.history().get();
-        return review.baseBranch().equals(host.getDefaultBranch())
+        return review.baseBranch().equals(host.getMainlineBranch())
                 && history.commitsByTime().higherKey(review.time()) == null
                 && history.pushedCommits().equals(Set.copyOf(entry.ownCommits()));
     }

@@ -5,19 +5,22 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.Verdict;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Words a failure for a pull request. Text from builds is in indented code blocks, where it is neither Markdown nor a mention. */
 record FailureText(CodeHost host, PullRequestQueue queue, String commit, Verdict.Failed verdict) {
     private static final int MAX_REASON_LENGTH = 4_000;
+    private static final int MAX_TEST_COUNT = 10;
     private static final int MAX_LINE_COUNT = 20;
     private static final int MAX_LINE_LENGTH = 300;
     private static final Pattern ANSI_SEQUENCE = Pattern.compile("\\e\\[[0-?]*[ -/]*[@-~]");
@@ -27,16 +30,18 @@ record FailureText(CodeHost host, PullRequestQueue queue, String commit, Verdict
             Pattern.compile("(?U)(?<![\\w./@:+-])([\\w./+-]*[\\w+-])(?::\\[?(\\d+))?");
     private static final int MAX_PATH_DEPTH = 32;
 
-    String formatStatus() {
-        return "Failed: "
-                + describeConflict().map(conflict -> "it " + conflict + "; ").orElse("")
+    String formatSummary() {
+        return describeConflict().map(conflict -> "it " + conflict + "; ").orElse("")
                 + formatReason().lines().findFirst().orElse("");
     }
 
-    /** Returns Markdown paragraphs with the reason, the conflicting changes and the failing lines. */
-    String formatParagraphs() {
+    /** Returns Markdown paragraphs with the reason, the conflicting changes, {@code failedTests} and the failing lines. */
+    String formatParagraphs(List<FailedTest> failedTests) {
         return formatCode(formatReason())
                 + describeConflict().map(conflict -> "It " + conflict + ".\n\n").orElse("")
+                + formatTests(failedTests.stream()
+                        .filter(test -> !test.name().isEmpty())
+                        .toList())
                 + Optional.ofNullable(verdict.build())
                         .map(queue::readBuildLog)
                         .map(this::formatFailingLines)
@@ -110,6 +115,22 @@ record FailureText(CodeHost host, PullRequestQueue queue, String commit, Verdict
                 .orElse("`" + id.value().replace('`', '\'') + "`");
     }
 
+    /** Names and messages are a build's output like its log, so a public repository gets neither. */
+    private String formatTests(List<FailedTest> tests) {
+        if (tests.isEmpty()) {
+            return "";
+        } else if (!host.isPrivate()) {
+            return "The failed tests are not named, because the repository is public.\n\n";
+        }
+        String text = tests.stream()
+                .limit(MAX_TEST_COUNT)
+                .map(test -> test.name() + (test.target().isEmpty() ? "" : " of " + test.target()) + "\n"
+                        + test.message().indent(2))
+                .collect(Collectors.joining());
+        return (tests.size() > MAX_TEST_COUNT ? "The first " + MAX_TEST_COUNT : "The") + " failed tests:\n\n"
+                + formatCode(text);
+    }
+
     /** Only writers may read the logs of a public repository, so its comments get only the locations of the errors. */
     private String formatFailingLines(String log) {
         List<String> lines = selectFailingLines(log);
@@ -141,7 +162,12 @@ record FailureText(CodeHost host, PullRequestQueue queue, String commit, Verdict
         return errors.isEmpty() ? lines.subList(Math.max(0, lines.size() - MAX_LINE_COUNT), lines.size()) : errors;
     }
 
-    private static String formatCode(String text) {
+    /** Returns a Markdown link that {@code url}, which has no white space, cannot end. */
+    static String formatLink(String text, String url) {
+        return "[" + text + "](<" + url.replace("\\", "%5C").replace("<", "%3C").replace(">", "%3E") + ">)";
+    }
+
+    static String formatCode(String text) {
         return text.indent(4) + "\n";
     }
 }

@@ -7,14 +7,15 @@ import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.PullRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Schedules the pull requests whose changes no webhook reported. Each of its two steps must run on one thread. */
@@ -37,6 +38,15 @@ final class HostPoller {
     /** A version may be a time in whole seconds, so a further change within this time can leave it equal. */
     private static final Duration VERSION_RESOLUTION = Duration.ofSeconds(1);
 
+    /** A repository in which nothing has happened for some time is polled after this fraction of that time. */
+    private static final int IDLE_TIME_PER_POLL = 4;
+
+    /** With the listings of its refs, an idle repository gets one request a minute. */
+    private static final Duration MAX_IDLE_POLL_INTERVAL = Duration.ofMinutes(2);
+
+    /** An operator without webhooks can shorten the idle interval with {@code poll_interval}. */
+    private static final int MAX_POLLS_PER_IDLE_POLL = 12;
+
     private final CodeHost host;
     private final WorkQueue work;
     private final TrackedPullRequests tracked;
@@ -45,8 +55,9 @@ final class HostPoller {
     private Map<Long, String> listedVersions = Map.of();
     private Set<Long> changedNumbers = Set.of();
     private long pollCount;
-    private boolean lastPollFailed;
-    private volatile Optional<String> repeatedFailure = Optional.empty();
+    private volatile long activeAtNs = System.nanoTime()
+            - MAX_IDLE_POLL_INTERVAL.multipliedBy(IDLE_TIME_PER_POLL).toNanos();
+    private final RepeatedFailures<String> failures = new RepeatedFailures<>(2);
     private Optional<String> settingsVersion = Optional.empty();
 
     HostPoller(
@@ -62,6 +73,24 @@ final class HostPoller {
         this.pollInterval = pollInterval;
     }
 
+    /** Ends the backoff of {@link #getIdlePollDelay}. */
+    void recordActivity() {
+        activeAtNs = System.nanoTime();
+    }
+
+    /** Like {@link #getPollDelay}, for a repository that is polled less often while nothing happens in it. */
+    Duration getIdlePollDelay() {
+        if (!queuedNumbers.isEmpty()) {
+            recordActivity();
+            return getPollDelay();
+        }
+        Duration idleDelay = Duration.ofNanos(System.nanoTime() - activeAtNs).dividedBy(IDLE_TIME_PER_POLL);
+        return Comparators.max(
+                pollInterval,
+                Collections.min(List.of(
+                        idleDelay, MAX_IDLE_POLL_INTERVAL, pollInterval.multipliedBy(MAX_POLLS_PER_IDLE_POLL))));
+    }
+
     /** Returns the time until the next call of {@link #pollVersions}. */
     Duration getPollDelay() {
         Duration initialDelay = Comparators.max(
@@ -75,7 +104,7 @@ final class HostPoller {
     void pollVersions() {
         List<Long> trackedNumbers = tracked.listNumbers(pullRequest -> true);
         Set<Long> unreadNumbers = findUnreadNumbers();
-        Map<Long, String> versions = listVersions();
+        Map<Long, String> versions = readHost("labels", host::listLabelledVersions);
         Sets.difference(unreadNumbers, versions.keySet()).forEach(work::scheduleBulkNumber);
         // A pull request that a webhook reported may have lost its label before any list held it.
         trackedNumbers.stream()
@@ -92,12 +121,15 @@ final class HostPoller {
         } else {
             new TreeMap<>(versions).forEach(this::compareVersion);
         }
+        if (!versions.equals(listedVersions)) {
+            recordActivity();
+        }
         listedVersions = versions;
     }
 
     /** Schedules all pull requests if the settings may have changed, and otherwise a few, for changes that no version shows. */
-    void sweepPullRequests() {
-        Optional<String> version = host.readSettingsVersion();
+    void sweepPullRequests(Supplier<Optional<String>> settings) {
+        Optional<String> version = readHost("settings", settings);
         List<Long> numbers = new ArrayList<>(findUnreadNumbers());
         numbers.addAll(tracked.listNumbers(pullRequest -> true));
         int count = version.isPresent() && (settingsVersion.isEmpty() || version.equals(settingsVersion))
@@ -108,20 +140,16 @@ final class HostPoller {
     }
 
     Optional<String> findFailure() {
-        return repeatedFailure;
+        return failures.getMessages().values().stream().findFirst();
     }
 
-    private Map<Long, String> listVersions() {
+    private <T> T readHost(String operation, Supplier<T> request) {
         try {
-            Map<Long, String> versions = host.listLabelledVersions();
-            lastPollFailed = false;
-            repeatedFailure = Optional.empty();
-            return versions;
+            T result = request.get();
+            failures.recordSuccess(operation);
+            return result;
         } catch (RuntimeException e) {
-            if (lastPollFailed) {
-                repeatedFailure = Optional.of(Objects.requireNonNullElse(e.getMessage(), e.toString()));
-            }
-            lastPollFailed = true;
+            failures.recordFailure(operation, e);
             throw e;
         }
     }

@@ -4,6 +4,7 @@ import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.PullRequest;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -25,7 +26,7 @@ record MergeCompleter(
             return true;
         }
         if (pullRequest.open()
-                && rules.targetsDefaultBranch(pullRequest)
+                && rules.targetsMainline(pullRequest)
                 && queue.getRepository().lacksLanding(pullRequest.base().commit(), landedCommit)) {
             throw new CodeHostException("pull request " + pullRequest.number()
                     + " stays open while the code host lacks commit " + landedCommit
@@ -35,9 +36,9 @@ record MergeCompleter(
             if (pullRequest.open()) {
                 // This comes first: the host's record of the branch ends with the merge, so later approvals against it
                 // cannot count.
-                retargetChildrenEarly(pullRequest);
+                retargetChildrenEarly(pullRequest, entry);
                 // After a direct push, it can still target its parent. A refusal leaves it to be closed instead.
-                if (!rules.targetsDefaultBranch(pullRequest)) {
+                if (!rules.targetsMainline(pullRequest)) {
                     retargetChild(pullRequest.number());
                 }
                 if (!host.markMerged(pullRequest, landedCommit)) {
@@ -60,10 +61,10 @@ record MergeCompleter(
     }
 
     /** A lasting failure does not block the parent. {@link #releaseBranch} repeats this, but the children may need new approvals. */
-    private void retargetChildrenEarly(PullRequest pullRequest) {
+    private void retargetChildrenEarly(PullRequest pullRequest, QueueEntry entry) {
         List<Long> childNumbers = steps.callLimitedStep(
                         "the early read of the children of pull request " + pullRequest.number(),
-                        () -> readBranchUsage(pullRequest).childNumbers())
+                        () -> selectOwnChildren(pullRequest, entry, readBranchUsage(pullRequest)))
                 .orElse(List.of());
         for (long number : childNumbers) {
             steps.callLimitedStep("the early retargeting of pull request " + number, () -> retargetChild(number));
@@ -74,8 +75,9 @@ record MergeCompleter(
     private boolean releaseBranch(PullRequest pullRequest, QueueEntry entry) {
         String branch = pullRequest.headBranch();
         CodeHost.BranchUsage usage = readBranchUsage(pullRequest);
-        Set<Boolean> results =
-                usage.childNumbers().stream().map(this::retargetChild).collect(Collectors.toSet());
+        Set<Boolean> results = selectOwnChildren(pullRequest, entry, usage).stream()
+                .map(this::retargetChild)
+                .collect(Collectors.toSet());
         if (!results.isEmpty()) {
             if (results.contains(false)) {
                 return false;
@@ -94,9 +96,22 @@ record MergeCompleter(
         return true;
     }
 
+    /** Returns the children that follow {@code entry}. If its branch has pull requests for several queues, only those in this queue do. */
+    private List<Long> selectOwnChildren(PullRequest pullRequest, QueueEntry entry, CodeHost.BranchUsage usage) {
+        if (usage.childNumbers().isEmpty()
+                || !stacks.isAmbiguousBase(Objects.requireNonNull(pullRequest.headBranch()), entry)) {
+            return usage.childNumbers();
+        }
+        return queue.listPendingEntries().stream()
+                .map(pending -> pending.origin().number())
+                .filter(usage.childNumbers()::contains)
+                .toList();
+    }
+
     private CodeHost.BranchUsage readBranchUsage(PullRequest pullRequest) {
         String branch = pullRequest.headBranch();
-        return branch == null
+        // The branch of a queue is neither deleted nor left by its pull requests.
+        return branch == null || queue.isQueueBranch(branch)
                 ? CodeHost.BranchUsage.NONE
                 : steps.callStep("the read of branch " + branch, () -> host.readBranchUsage(pullRequest, branch))
                         .orElse(CodeHost.BranchUsage.NONE);

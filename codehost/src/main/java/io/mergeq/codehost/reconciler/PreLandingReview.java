@@ -6,7 +6,7 @@ import com.google.common.collect.Lists;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.PullRequest;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -77,7 +77,7 @@ public final class PreLandingReview {
         }
         long number = entry.origin().number();
         PullRequest pullRequest = Objects.requireNonNull(result.pullRequests().get(number));
-        if (rules.targetsDefaultBranch(pullRequest)) {
+        if (rules.targetsMainline(pullRequest)) {
             return true;
         }
         if (retargetFailures.getIfPresent(number) != null) {
@@ -98,7 +98,7 @@ public final class PreLandingReview {
         }
         PullRequestReader.Result retargeted = reader.readSkippingUnreadable(List.of(number));
         return confirmEntry(entry, retargeted)
-                && rules.targetsDefaultBranch(
+                && rules.targetsMainline(
                         Objects.requireNonNull(retargeted.pullRequests().get(number)));
     }
 

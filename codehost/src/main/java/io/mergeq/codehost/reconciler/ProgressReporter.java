@@ -9,7 +9,7 @@ import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.reconciler.PullRequestQueue.Phase;
 import io.mergeq.codehost.reconciler.PullRequestQueue.Progress;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -66,6 +66,10 @@ final class ProgressReporter {
                 writeProgress(pullRequest, id);
             }
         });
+    }
+
+    boolean hasShownStatuses() {
+        return !shownById.isEmpty();
     }
 
     /** Updates some of the statuses whose cause of waiting has changed or whose estimate has passed. */

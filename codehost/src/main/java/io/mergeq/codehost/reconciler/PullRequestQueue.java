@@ -1,8 +1,10 @@
 package io.mergeq.codehost.reconciler;
 
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailedTest;
 import io.mergeq.git.PullRequestOrigin;
+import io.mergeq.git.submission.SubmissionProgress;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -34,12 +36,25 @@ public interface PullRequestQueue {
     /** One use of the control for urgency. */
     record UrgencyControl(boolean urgent, String actor) {}
 
+    /** The submission of a pull request as the change {@code id}, whose latency counts from {@code qualifiedAt}. */
+    record Attempt(ChangeId id, Instant qualifiedAt, SubmissionProgress progress) {}
+
+    /** The result of {@link #submitEntry}. */
+    sealed interface Answer {
+        record Accepted() implements Answer {}
+
+        record Refused(String reason) implements Answer {}
+
+        /** The call must be repeated once the ticket of the attempt is ready. */
+        record Analyzing() implements Answer {}
+    }
+
     PullRequestRepository getRepository();
 
-    /** Returns whether any pending or final change has {@code id}. */
-    boolean containsChange(ChangeId id);
+    /** Returns whether any queue of the repository lands on {@code branch}, or will because it matches a pattern. */
+    boolean isQueueBranch(String branch);
 
-    /** Returns the change {@code id} if it was made from a pull request. */
+    /** Returns the change {@code id} if it is in this queue, and was made from a pull request. */
     Optional<QueueEntry> findEntry(ChangeId id);
 
     List<QueueEntry> listPendingEntries();
@@ -55,15 +70,23 @@ public interface PullRequestQueue {
     /** Returns the log of {@code build}, or the empty string if it is unavailable. */
     String readBuildLog(BuildId build);
 
+    /** Returns the failed tests of the build that has failed the change {@code id}. */
+    List<FailedTest> listFailedTests(ChangeId id);
+
+    /** Returns the page of the run on the team's CI that has failed the change {@code id}, if one has. */
+    Optional<String> findFailedRunUrl(ChangeId id);
+
     /** Returns the controls that set or cleared the urgency of the change {@code id}, newest first. */
     List<UrgencyControl> listUrgencyControls(ChangeId id);
 
     /** Does nothing if the change {@code id} is final. */
     void applyUrgencyControl(ChangeId id, UrgencyControl control);
 
-    /** Submits exactly {@code commit}, and returns the reason if the queue refuses it. */
-    Optional<String> submitEntry(
-            ChangeId id, String commit, PullRequestOrigin origin, String submitter, String message);
+    /** Submits exactly {@code commit}. */
+    Answer submitEntry(Attempt attempt, String commit, PullRequestOrigin origin, String submitter, String message);
+
+    /** States that the pull request of change {@code id} still asks for it to land. Only a restored or recovered change needs that. */
+    void confirmChange(ChangeId id, String actor);
 
     /** Cancels the change {@code id}, and returns false if it is landing, has landed or has failed. */
     boolean cancelChange(ChangeId id, String actor);

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -21,18 +22,35 @@ public final class PullRequestReader {
     private static final Logger LOGGER = LoggerFactory.getLogger(PullRequestReader.class);
 
     private final CodeHost host;
-    private final Set<Long> unreadableNumbers = ConcurrentHashMap.newKeySet();
+    private final Map<Long, CodeHostException> errorsByNumber;
+    private final Set<Long> unreadableNumbers;
 
     /** A requested pull request that is in neither component does not exist. */
     record Result(Map<Long, PullRequest> pullRequests, Set<Long> failedNumbers) {}
 
     public PullRequestReader(CodeHost host) {
+        this(host, new ConcurrentHashMap<>());
+    }
+
+    private PullRequestReader(CodeHost host, Map<Long, CodeHostException> errorsByNumber) {
         this.host = host;
+        this.errorsByNumber = errorsByNumber;
+        this.unreadableNumbers = errorsByNumber.keySet();
+    }
+
+    /** Returns a reader for another branch of the same repository, which shares the record of unreadable pull requests. */
+    public PullRequestReader forHost(CodeHost branchHost) {
+        return new PullRequestReader(branchHost, errorsByNumber);
     }
 
     /** Returns the pull requests whose latest read failed although the host was available. */
     Set<Long> getUnreadableNumbers() {
         return Set.copyOf(unreadableNumbers);
+    }
+
+    /** Returns the error of the latest read of {@code number}, if that pull request is unreadable. */
+    Optional<CodeHostException> findError(long number) {
+        return Optional.ofNullable(errorsByNumber.get(number));
     }
 
     /**
@@ -68,6 +86,7 @@ public final class PullRequestReader {
             numbers.forEach(unreadableNumbers::remove);
         } catch (CodeHostException e) {
             if (unreadableNumbers.containsAll(numbers)) {
+                numbers.forEach(number -> errorsByNumber.replace(number, e));
                 return;
             }
             if (isolatedNumbers.size() >= MAX_UNREADABLE_COUNT) {
@@ -76,7 +95,7 @@ public final class PullRequestReader {
             host.requireAvailability();
             if (numbers.size() == 1) {
                 LOGGER.warn("Pull request {} waits until it can be read: {}", numbers.get(0), e.getMessage());
-                unreadableNumbers.addAll(numbers);
+                errorsByNumber.put(numbers.get(0), e);
                 isolatedNumbers.addAll(numbers);
             } else {
                 Lists.partition(numbers, (numbers.size() + 1) / 2)

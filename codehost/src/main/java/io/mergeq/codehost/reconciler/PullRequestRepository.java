@@ -1,6 +1,7 @@
 package io.mergeq.codehost.reconciler;
 
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.CommitFiles;
 import java.time.Instant;
 import java.util.List;
@@ -14,6 +15,12 @@ public interface PullRequestRepository {
     /** Like {@link #listUnshownPaths(ChangeId, List)}, for each tip that the mainline has had since {@code time}. */
     List<String> listUnshownPaths(ChangeId id, Instant time);
 
+    /**
+     * Returns whether {@code head} adds to the mainline, which is at {@code targetTip}, only the diff that the host has shown for
+     * {@code approvedCommit} since {@code time}. Returns false if the remote no longer has that commit.
+     */
+    boolean hasSameDiff(String approvedCommit, Instant time, String head, String targetTip);
+
     /** Returns whether change {@code id}, which is on the mainline, had landed at {@code time}. */
     boolean hasLandedBefore(ChangeId id, Instant time);
 
@@ -25,6 +32,19 @@ public interface PullRequestRepository {
 
     /** Returns whether the mainline has the commit {@code landing}, but the history of {@code hostTip} does not. */
     boolean lacksLanding(String hostTip, String landing);
+
+    /** What a rollback of the remote has done to a landing. */
+    enum LandingStatus {
+        /** The remote has it, or a force-push has removed it. */
+        CONFIRMED,
+        /** The remote lacks it, and may get it again. */
+        UNRESOLVED,
+        /** An operator has accepted its loss. */
+        LOST
+    }
+
+    /** {@code hostTip} is a tip of the mainline that the host has shown. */
+    LandingStatus readLandingStatus(String hostTip, Verdict.Landed landing);
 
     /** Returns the paths that change {@code id} modifies. */
     List<String> listOwnPaths(ChangeId id);

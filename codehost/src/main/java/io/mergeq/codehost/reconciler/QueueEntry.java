@@ -1,8 +1,8 @@
 package io.mergeq.codehost.reconciler;
 
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.PullRequestOrigin;
 import java.util.List;
 import java.util.Optional;
@@ -24,17 +24,17 @@ public record QueueEntry(
         PullRequestOrigin origin,
         @Nullable Verdict verdict) {
     /** Starts the actor of a cancellation that the state of the pull request caused. No user name has a space. */
-    static final String WITHDRAWAL_ACTOR_PREFIX = "the code host: ";
+    public static final String WITHDRAWAL_ACTOR_PREFIX = "the code host: ";
 
     /** Returns the id of an attempt, counted from 1. Two leaders that submit the same attempt create one change. */
-    static ChangeId createId(long number, int attempt) {
-        return new ChangeId("pr-" + number + "-" + attempt);
+    static ChangeId createId(String prefix, long number, int attempt) {
+        return new ChangeId(prefix + "pr-" + number + "-" + attempt);
     }
 
     /** Returns {@code text} as an id, if it names an attempt of a pull request other than {@code number}. */
     static Optional<ChangeId> parseIdOfOtherPullRequest(String text, long number) {
         return Optional.of(text)
-                .filter(id -> id.matches("pr-(?!" + number + "-)\\d{1,19}-\\d{1,10}"))
+                .filter(id -> id.matches("(.*-)?pr-(?!" + number + "-)\\d{1,19}-\\d{1,10}"))
                 .map(ChangeId::new);
     }
 

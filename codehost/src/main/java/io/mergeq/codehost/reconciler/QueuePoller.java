@@ -1,12 +1,14 @@
 package io.mergeq.codehost.reconciler;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CountDownLatch;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,15 +20,22 @@ final class QueuePoller {
     /** A new leader does not know what the statuses show, and reads one queued pull request in each such interval. */
     private static final Duration INHERITED_READ_INTERVAL = Duration.ofSeconds(10);
 
-    private final PullRequestQueue queue;
+    private final RepositoryQueues queues;
+    private final PullRequestRouter router;
     private final WorkQueue work;
     private final TrackedPullRequests tracked;
     private final Set<Long> queuedNumbers;
     private volatile List<QueueEntry> pendingEntries = List.of();
-    private final CountDownLatch firstQueuePoll = new CountDownLatch(1);
+    private volatile boolean hasPolled;
 
-    QueuePoller(PullRequestQueue queue, WorkQueue work, TrackedPullRequests tracked, Set<Long> queuedNumbers) {
-        this.queue = queue;
+    QueuePoller(
+            RepositoryQueues queues,
+            PullRequestRouter router,
+            WorkQueue work,
+            TrackedPullRequests tracked,
+            Set<Long> queuedNumbers) {
+        this.queues = queues;
+        this.router = router;
         this.work = work;
         this.tracked = tracked;
         this.queuedNumbers = queuedNumbers;
@@ -35,7 +44,9 @@ final class QueuePoller {
     void pollQueue() {
         Set<Long> expectedNumbers = Set.copyOf(queuedNumbers);
         List<QueueEntry> previousEntries = pendingEntries;
-        pendingEntries = queue.listPendingEntries();
+        ListMultimap<String, QueueEntry> entriesByQueue = queues.listPendingEntries();
+        entriesByQueue.forEach(router::recordEntry);
+        pendingEntries = List.copyOf(entriesByQueue.values());
         Set<Long> pendingNumbers =
                 pendingEntries.stream().map(entry -> entry.origin().number()).collect(Collectors.toSet());
         queuedNumbers.addAll(pendingNumbers);
@@ -49,22 +60,26 @@ final class QueuePoller {
         for (long number : Sets.difference(pendingNumbers, expectedNumbers)) {
             if (tracked.findPullRequest(number).isEmpty()) {
                 work.scheduleNumber(number, delay);
-                delay = firstQueuePoll.getCount() > 0 ? delay.plus(INHERITED_READ_INTERVAL) : delay;
+                delay = !hasPolled ? delay.plus(INHERITED_READ_INTERVAL) : delay;
             }
         }
-        firstQueuePoll.countDown();
+        hasPolled = true;
     }
 
-    void awaitFirstPoll() throws InterruptedException {
-        firstQueuePoll.await();
+    boolean hasPolled() {
+        return hasPolled;
     }
 
     List<QueueEntry> getPendingEntries() {
         return pendingEntries;
     }
 
-    List<QueueEntry> listRecentVerdicts() {
-        return queue.listRecentFinalEntries(RECOVERED_VERDICT_COUNT);
+    Collection<List<QueueEntry>> listRecentVerdicts() {
+        ListMultimap<String, QueueEntry> entriesByQueue = queues.listRecentVerdicts(RECOVERED_VERDICT_COUNT);
+        entriesByQueue.entries().stream()
+                .filter(entry -> entry.getValue().isLanded())
+                .forEach(entry -> router.recordEntry(entry.getKey(), entry.getValue()));
+        return Multimaps.asMap(entriesByQueue).values();
     }
 
     /**

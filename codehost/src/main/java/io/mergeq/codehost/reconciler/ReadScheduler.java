@@ -52,6 +52,7 @@ final class ReadScheduler {
         }
         switch (outcome) {
             case WAITING -> tracked.findPullRequest(number).ifPresent(this::scheduleWaitingRead);
+            case ANALYZING -> {}
             case QUEUED -> queuedNumbers.add(number);
             case INCOMPLETE -> {
                 Backoff backoff = backoffs.computeIfAbsent(

@@ -4,11 +4,15 @@ import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.RateLimiter;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.PullRequest;
+import io.mergeq.codehost.reconciler.PullRequestQueue.Answer;
+import io.mergeq.codehost.reconciler.PullRequestRepository.LandingStatus;
 import io.mergeq.config.CodeHostConfig;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.CommitFiles;
 import io.mergeq.git.PullRequestOrigin;
+import io.mergeq.git.targets.AnalysisPriority;
+import io.mergeq.git.targets.AnalysisTicket;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,6 +29,8 @@ final class Reconciler {
     enum Outcome {
         /** It is labelled, but does not qualify yet. */
         WAITING,
+        /** It qualifies, and is read again when its target analysis has ended. */
+        ANALYZING,
         /** It has a pending change. */
         QUEUED,
         /** Its state is in transition, so it must be read again soon. */
@@ -33,8 +39,11 @@ final class Reconciler {
         FINISHED
     }
 
+    private static final String CONFIRMATION_ACTOR = "the code host";
     private static final int MAX_SEARCHED_VERDICT_COUNT = 1_000;
+    private static final String ROLLBACK_ACTOR = "a rollback of the git server";
 
+    private final RepositoryQueues.Destination destination;
     private final CodeHost host;
     private final PullRequestQueue queue;
     private final AdmissionRules rules;
@@ -42,66 +51,119 @@ final class Reconciler {
     private final ProgressReporter progress;
     private final UrgencyReconciler urgency;
     private final RateLimiter submissionLimiter;
+    private final Admissions admissions;
     private final StackResolver stacks;
     private final MergeCompleter completer;
 
-    Reconciler(CodeHost host, PullRequestQueue queue, CodeHostConfig config) {
-        this.host = host;
-        this.queue = queue;
+    private boolean knowsLandedEntries;
+
+    /** {@code submissionLimiter}, {@code admissions} and {@code stackDestinations} belong to the repository. */
+    Reconciler(
+            RepositoryQueues queues,
+            String queueName,
+            RepositoryQueues.Destination destination,
+            CodeHostConfig config,
+            RateLimiter submissionLimiter,
+            Admissions admissions,
+            StackDestinations stackDestinations) {
+        this.destination = destination;
+        this.host = destination.host();
+        this.queue = destination.queue();
         this.rules = new AdmissionRules(host, queue);
         OptionalSteps steps = new OptionalSteps();
-        this.reporter = new StatusReporter(host, queue, config, steps);
+        this.reporter = new StatusReporter(host, queue, queues, config, steps);
         this.progress = new ProgressReporter(host, queue, reporter);
         this.urgency = new UrgencyReconciler(host, queue, CodeHostConfig.formatUrgentLabel(config.label()), steps);
-        this.stacks = new StackResolver(queue, rules);
+        this.stacks = new StackResolver(queueName, destination, stackDestinations, rules);
         this.completer = new MergeCompleter(host, queue, rules, stacks, reporter, steps);
-        this.submissionLimiter = RateLimiter.create(host.getReadLimits().submissionsPerSecond());
+        this.submissionLimiter = submissionLimiter;
+        this.admissions = admissions;
     }
 
-    /** Reconciles pull request {@code number}. {@code pullRequest} is its recently read state, or null if it does not exist. */
-    Outcome reconcilePullRequest(long number, @Nullable PullRequest pullRequest) {
-        int attempt = 1;
-        QueueEntry latest = null;
-        QueueEntry previous = null;
-        for (; queue.containsChange(QueueEntry.createId(number, attempt)); attempt++) {
-            previous = latest;
-            latest = queue.findEntry(QueueEntry.createId(number, attempt)).orElse(latest);
-        }
+    RepositoryQueues.Destination getDestination() {
+        return destination;
+    }
+
+    Optional<QueueEntry> findEntry(ChangeId id) {
+        return queue.findEntry(id);
+    }
+
+    /** Returns {@code pullRequest}, which {@code reader} has read, with the requirements of this queue's branch. */
+    @Nullable
+    PullRequest applyOwnRules(long number, @Nullable PullRequest pullRequest, Reconciler reader) {
+        return reader.equals(this) || pullRequest == null || pullRequest.labelEvent() == null
+                ? pullRequest
+                : rules.readPullRequest(number).orElse(null);
+    }
+
+    /**
+     * Keeps or withdraws the latest attempt {@code id}, which is in this queue, or publishes its verdict. Returns nothing if another
+     * attempt may follow. {@code pullRequest} is null if it does not exist.
+     */
+    Optional<Outcome> settleAttempt(@Nullable PullRequest pullRequest, ChangeId id, @Nullable ChangeId previousId) {
+        loadLandedEntries();
+        QueueEntry latest = queue.findEntry(id).orElse(null);
         if (latest != null && latest.isPending()) {
-            Optional<String> reason = rules.findWithdrawalReason(latest, pullRequest);
+            Optional<String> reason = rules.findWithdrawalReason(latest, pullRequest)
+                    .or(() -> describePriorityChange(latest, Objects.requireNonNull(pullRequest)));
             if (reason.isEmpty()) {
-                urgency.reconcileUrgency(Objects.requireNonNull(pullRequest), latest.id(), previous);
-                progress.reportProgress(pullRequest, latest.id());
-                return Outcome.QUEUED;
+                queue.confirmChange(id, CONFIRMATION_ACTOR);
+                urgency.reconcileUrgency(Objects.requireNonNull(pullRequest), id, findOwnEntry(previousId));
+                progress.reportProgress(pullRequest, id);
+                return Optional.of(Outcome.QUEUED);
             }
-            if (!rules.withdrawChange(latest.id(), pullRequest, reason.get())) {
-                return Outcome.INCOMPLETE;
+            if (!rules.withdrawChange(id, pullRequest, reason.get())) {
+                return Optional.of(Outcome.INCOMPLETE);
             }
         } else if (latest != null && pullRequest != null && !latest.isWithdrawn() && !wasPartOfPendingEntry(latest)) {
             reporter.reportFormerHead(pullRequest, latest);
-            recordFinalEntry(latest);
+            stacks.recordFinalEntry(latest, latest.origin().headBranch());
             stacks.recordFinalEntry(latest, pullRequest.headBranch());
             Optional<Outcome> outcome = publishVerdict(pullRequest, inheritLanding(pullRequest, latest));
             if (outcome.isPresent()) {
-                return outcome.get();
+                return outcome;
             }
         }
-        if (pullRequest == null) {
-            return Outcome.FINISHED;
+        if (pullRequest != null && latest != null) {
+            reporter.reportFormerHead(pullRequest, queue.findEntry(id).orElseThrow());
         }
-        if (latest != null) {
-            reporter.reportFormerHead(pullRequest, queue.findEntry(latest.id()).orElseThrow());
-        }
-        return admitPullRequest(pullRequest, QueueEntry.createId(number, attempt), latest);
+        return Optional.empty();
+    }
+
+    private Outcome reportWaiting(PullRequest pullRequest, String reason) {
+        reporter.reportWaiting(pullRequest, reason);
+        return Outcome.WAITING;
     }
 
     void refreshStatuses() {
         progress.refreshStatuses();
     }
 
-    /** Remembers the branch of a landed entry, for the pull requests that are stacked on it. */
-    void recordFinalEntry(QueueEntry entry) {
-        stacks.recordFinalEntry(entry, entry.origin().headBranch());
+    boolean hasShownStatuses() {
+        return progress.hasShownStatuses();
+    }
+
+    /** Remembers the branches of the entries that landed before this term, for the pull requests that are stacked on them. */
+    private synchronized void loadLandedEntries() {
+        if (!knowsLandedEntries) {
+            queue.listRecentFinalEntries(MAX_SEARCHED_VERDICT_COUNT)
+                    .forEach(entry ->
+                            stacks.recordFinalEntry(entry, entry.origin().headBranch()));
+            knowsLandedEntries = true;
+        }
+    }
+
+    /** A change keeps the priority of its submission, so another attempt replaces it, unless that would fail its stack. */
+    private Optional<String> describePriorityChange(QueueEntry entry, PullRequest pullRequest) {
+        return entry.origin().hasLowPriorityLabel() == pullRequest.hasLowPriorityLabel()
+                        || queue.listPendingEntries().stream()
+                                .anyMatch(other -> entry.id().equals(other.stackParent()))
+                ? Optional.empty()
+                : Optional.of("its priority has changed");
+    }
+
+    private @Nullable QueueEntry findOwnEntry(@Nullable ChangeId id) {
+        return id == null ? null : queue.findEntry(id).orElse(null);
     }
 
     /** A change that contains the head can be accepted between {@link #describeContainingEntry} and the submission. */
@@ -139,6 +201,15 @@ final class Reconciler {
     private Optional<Outcome> publishVerdict(PullRequest pullRequest, QueueEntry entry) {
         if (entry.verdict() instanceof Verdict.Landed landed
                 && pullRequest.headCommit().equals(entry.commit())) {
+            // A host that has moved back shows the pull request as open again, and its branch may be the only copy.
+            LandingStatus status = pullRequest.open()
+                    ? queue.getRepository().readLandingStatus(pullRequest.base().commit(), landed)
+                    : LandingStatus.CONFIRMED;
+            if (status != LandingStatus.CONFIRMED) {
+                return status == LandingStatus.LOST
+                        ? publishVerdict(pullRequest, entry.withVerdict(new Verdict.Cancelled(ROLLBACK_ACTOR)))
+                        : Optional.of(Outcome.INCOMPLETE);
+            }
             // It may have been reopened after a revert. If not, a further attempt is empty and inherits this landing.
             if (pullRequest.open() && AdmissionRules.wasRewrittenSince(entry, pullRequest)) {
                 return Optional.empty();
@@ -158,7 +229,10 @@ final class Reconciler {
         return Optional.empty();
     }
 
-    private Outcome admitPullRequest(PullRequest pullRequest, ChangeId id, @Nullable QueueEntry previous) {
+    /** Submits {@code pullRequest} as {@code id} if it qualifies for this queue. Its attempt {@code previousId} may be in another one. */
+    Outcome admitPullRequest(PullRequest pullRequest, ChangeId id, @Nullable ChangeId previousId) {
+        loadLandedEntries();
+        QueueEntry previous = findOwnEntry(previousId);
         PullRequest.LabelEvent labelEvent = pullRequest.labelEvent();
         if (labelEvent == null) {
             reporter.reportRemoval(
@@ -166,8 +240,16 @@ final class Reconciler {
                     rules.findUnmetCondition(pullRequest, List.of(), null).orElseThrow());
             return Outcome.FINISHED;
         }
-        boolean stacked = !rules.targetsDefaultBranch(pullRequest);
+        boolean stacked = !rules.targetsMainline(pullRequest);
         QueueEntry parent = stacks.findParent(pullRequest).orElse(null);
+        if (stacked
+                && parent != null
+                && stacks.isAmbiguousBase(pullRequest.base().name(), parent)) {
+            return reportWaiting(
+                    pullRequest,
+                    "its base " + pullRequest.base().name()
+                            + " has pull requests to several branches; change the base to one of those");
+        }
         if (stacked && parent != null && parent.isLanded()) {
             stacks.tryRetarget(pullRequest).ifPresent(reason -> {
                 // Without the label, the refused request is not repeated at every poll.
@@ -193,31 +275,31 @@ final class Reconciler {
                                 pullRequest, approvers, selectEqualAttempt(pullRequest, previous, baseChangeId)))
                         .or(() -> describeContainingEntry(pullRequest))
                         .or(() -> copyLfsObjects(pullRequest));
-        if (unmetCondition.isEmpty() && stacks.awaitsRecordOfPush(pullRequest)) {
+        if (unmetCondition.isPresent()) {
+            return reportWaiting(pullRequest, unmetCondition.get());
+        }
+        if (stacks.awaitsRecordOfPush(pullRequest)) {
             return Outcome.INCOMPLETE;
         }
-        Optional<String> refusal = unmetCondition.or(() -> {
-            PullRequestOrigin origin = new PullRequestOrigin(
-                    pullRequest.number(),
-                    pullRequest.url(),
-                    pullRequest.title(),
-                    pullRequest.author(),
-                    pullRequest.headBranch(),
-                    labelEvent.id(),
-                    baseChangeId,
-                    stacks.computeHistoryStart(pullRequest),
-                    approvers);
-            submissionLimiter.acquire();
-            return queue.submitEntry(
-                    id,
-                    pullRequest.headCommit(),
-                    origin,
-                    labelEvent.user(),
-                    pullRequest.commitMessage().get());
-        });
-        if (refusal.isPresent()) {
-            reporter.reportWaiting(pullRequest, refusal.get());
-            return unmetCondition.isPresent() ? Outcome.WAITING : Outcome.INCOMPLETE;
+        PullRequestOrigin origin = new PullRequestOrigin(
+                pullRequest.number(),
+                pullRequest.url(),
+                pullRequest.title(),
+                pullRequest.author(),
+                pullRequest.headBranch(),
+                labelEvent.id(),
+                labelEvent.timeS(),
+                baseChangeId,
+                stacks.computeHistoryStart(pullRequest),
+                approvers,
+                pullRequest.hasLowPriorityLabel());
+        Answer answer = submitPullRequest(pullRequest, id, origin, labelEvent.user());
+        if (answer instanceof Answer.Analyzing) {
+            return Outcome.ANALYZING;
+        }
+        if (answer instanceof Answer.Refused refused) {
+            reporter.reportWaiting(pullRequest, refused.reason());
+            return Outcome.INCOMPLETE;
         }
         if (queue.findEntry(id)
                 .filter(entry -> entry.isPending()
@@ -228,6 +310,34 @@ final class Reconciler {
         urgency.reconcileUrgency(pullRequest, id, previous);
         progress.reportProgress(pullRequest, id);
         return Outcome.QUEUED;
+    }
+
+    private Answer submitPullRequest(PullRequest pullRequest, ChangeId id, PullRequestOrigin origin, String submitter) {
+        PullRequestQueue.Attempt attempt = admissions.openAdmission(pullRequest, id, queue);
+        AnalysisTicket ticket = attempt.progress().getTicket();
+        ticket.setPriority(choosePriority(pullRequest));
+        Answer answer = new Answer.Analyzing();
+        if (ticket.getReadiness().isDone()) {
+            submissionLimiter.acquire();
+            answer = queue.submitEntry(
+                    attempt,
+                    pullRequest.headCommit(),
+                    origin,
+                    submitter,
+                    pullRequest.commitMessage().get());
+        }
+        if (answer instanceof Answer.Analyzing) {
+            admissions.awaitAnalysis(pullRequest.number(), attempt);
+            reporter.reportAnalysis(pullRequest, attempt.qualifiedAt());
+        }
+        return answer;
+    }
+
+    private AnalysisPriority choosePriority(PullRequest pullRequest) {
+        if (urgency.hasEffectiveLabel(pullRequest)) {
+            return AnalysisPriority.URGENT;
+        }
+        return pullRequest.hasLowPriorityLabel() ? AnalysisPriority.LOW : AnalysisPriority.NORMAL;
     }
 
     /** Returns {@code previous} if a further attempt would have the same own diff. Only a submission computes that diff. */

@@ -6,7 +6,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.PullRequest;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -35,6 +35,9 @@ final class StackResolver {
 
     private record Head(long number, String commit) {}
 
+    private final String queueName;
+    private final RepositoryQueues.Destination destination;
+    private final StackDestinations destinations;
     private final PullRequestQueue queue;
     private final AdmissionRules rules;
     private final Cache<String, QueueEntry> landedEntriesByBranch = createCache();
@@ -50,8 +53,15 @@ final class StackResolver {
     /** Gitea deletes its record of pushes when the base changes, so the start of that record is read beforehand. */
     private final Cache<Head, Long> historyStartsBeforeRetargeting = createCache();
 
-    StackResolver(PullRequestQueue queue, AdmissionRules rules) {
-        this.queue = queue;
+    StackResolver(
+            String queueName,
+            RepositoryQueues.Destination destination,
+            StackDestinations destinations,
+            AdmissionRules rules) {
+        this.queueName = queueName;
+        this.destination = destination;
+        this.destinations = destinations;
+        this.queue = destination.queue();
         this.rules = rules;
     }
 
@@ -60,12 +70,18 @@ final class StackResolver {
         if (entry.isLanded() && branch != null) {
             landedEntriesByBranch.put(branch, entry);
             landedIdsByBranch.getUnchecked(branch).add(entry.id());
+            destinations.recordLanding(queueName, branch, entry.commit());
         }
+    }
+
+    /** Returns whether the children of {@code branch}, which is the head of {@code parent}, may belong to another queue. */
+    boolean isAmbiguousBase(String branch, QueueEntry parent) {
+        return destinations.isAmbiguous(queueName, destination, branch, parent);
     }
 
     /** Returns the pending or landed change whose branch {@code pullRequest} targets, or targeted at its latest such approval. */
     Optional<QueueEntry> findParent(PullRequest pullRequest) {
-        if (rules.targetsDefaultBranch(pullRequest)) {
+        if (rules.targetsMainline(pullRequest)) {
             return rules.approvals().listStackedApprovals(pullRequest).stream()
                     .max(Comparator.comparingLong(BranchRules.Review::time))
                     .map(BranchRules.Review::baseBranch)
@@ -75,8 +91,7 @@ final class StackResolver {
                             .findFirst());
         }
         PullRequest.BaseBranch base = pullRequest.base();
-        // A protected branch, such as a release branch, is a destination of its own and never part of a stack.
-        return base.isProtected()
+        return rules.isDestination(base)
                 ? Optional.empty()
                 : streamEntries(base.name())
                         .filter(entry -> base.commit().equals(entry.commit())
@@ -152,12 +167,12 @@ final class StackResolver {
     /** Once the parent is closed, any branch can take its name. mergeq therefore retargets the children before that. */
     private boolean hasLeftParentBefore(PullRequest child, long parentEndTime) {
         return parentEndTime == Long.MAX_VALUE
-                || (rules.targetsDefaultBranch(child) && child.history().get().startTime() < parentEndTime);
+                || (rules.targetsMainline(child) && child.history().get().startTime() < parentEndTime);
     }
 
     /** Returns whether another change has landed since {@code review} from a branch with the name of the former base. */
     private boolean mayHaveLeftOtherParent(PullRequest child, BranchRules.Review review, QueueEntry parent) {
-        return rules.targetsDefaultBranch(child)
+        return rules.targetsMainline(child)
                 && landedIdsByBranch.getUnchecked(review.baseBranch()).stream()
                         .anyMatch(id -> !id.equals(parent.id())
                                 && !queue.getRepository().hasLandedBefore(id, review.submittedAt()));

@@ -7,11 +7,16 @@ import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.config.CodeHostConfig;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Verdict;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Words the statuses and comments of pull requests, and writes those that differ from what the host shows. */
 final class StatusReporter {
@@ -19,11 +24,21 @@ final class StatusReporter {
     private static final int LOCK_COUNT = 1_024;
 
     private static final String WAITING_PREFIX = "Not queued yet: ";
+
+    private static final String ANALYSIS_PREFIX = "waiting for the analysis of its targets since ";
+
+    /** Anybody who can write may write a status, and so claim a latency. */
+    private static final Duration MAX_INHERITED_WAIT = Duration.ofDays(1);
+
+    /** Starts a command in a reason. The host truncates a status, so such a reason also gets a comment. */
+    private static final String COMMAND_PREFIX = "`git ";
+
     private static final String INCOMPLETE_SUFFIX = "; the update of the pull request or its branch will be repeated";
     private static final Duration CACHE_RETENTION = Duration.ofDays(1);
 
     private final CodeHost host;
     private final PullRequestQueue queue;
+    private final RepositoryQueues queues;
     private final CodeHostConfig config;
     private final OptionalSteps steps;
 
@@ -37,10 +52,16 @@ final class StatusReporter {
 
     private final Striped<Lock> locksByNumber = Striped.lock(LOCK_COUNT);
 
-    StatusReporter(CodeHost host, PullRequestQueue queue, CodeHostConfig config, OptionalSteps steps) {
+    StatusReporter(
+            CodeHost host,
+            PullRequestQueue queue,
+            RepositoryQueues queues,
+            CodeHostConfig config,
+            OptionalSteps steps) {
         this.steps = steps;
         this.host = host;
         this.queue = queue;
+        this.queues = queues;
         this.config = config;
     }
 
@@ -52,8 +73,40 @@ final class StatusReporter {
                 || !key.equals(waitingReasonsByNumber.getIfPresent(pullRequest.number()))) {
             waitingReasonsByNumber.invalidate(pullRequest.number());
             writeStatus(pullRequest, CommitStatus.State.PENDING, WAITING_PREFIX + reason, config.publicUrl() + "/");
+            if (reason.contains(COMMAND_PREFIX)) {
+                commentOnRefusal(pullRequest, reason);
+            }
             waitingReasonsByNumber.put(pullRequest.number(), key);
         }
+    }
+
+    void reportAnalysis(PullRequest pullRequest, Instant qualifiedAt) {
+        reportWaiting(pullRequest, ANALYSIS_PREFIX + qualifiedAt.truncatedTo(ChronoUnit.SECONDS));
+    }
+
+    /** Returns the time that {@link #reportAnalysis} has written, if {@code pullRequest} still shows it. */
+    static Optional<Instant> findAnalysisStart(PullRequest pullRequest) {
+        String prefix = WAITING_PREFIX + ANALYSIS_PREFIX;
+        try {
+            return Optional.ofNullable(pullRequest.status())
+                    .map(CommitStatus::description)
+                    .filter(description -> description.startsWith(prefix))
+                    .map(description -> Instant.parse(description.substring(prefix.length())))
+                    .filter(time -> time.isBefore(Instant.now())
+                            && time.isAfter(Instant.now().minus(MAX_INHERITED_WAIT)));
+        } catch (DateTimeParseException e) {
+            return Optional.empty();
+        }
+    }
+
+    private void commentOnRefusal(PullRequest pullRequest, String reason) {
+        String key = "refusal of " + pullRequest.headCommit();
+        steps.runStep(
+                "the comment on the " + key,
+                () -> host.addCommentOnce(
+                        pullRequest.number(),
+                        key,
+                        "Commit " + pullRequest.headCommit() + " is not queued:\n\n" + FailureText.formatCode(reason)));
     }
 
     void reportRefusal(PullRequest pullRequest, String reason) {
@@ -95,8 +148,7 @@ final class StatusReporter {
         if (pullRequest.headCommit().equals(entry.commit()) || reportedFormerHeads.getIfPresent(entry.id()) != null) {
             return;
         }
-        if (queue.listPendingEntries().stream()
-                .noneMatch(other -> other.commit().equals(entry.commit()))) {
+        if (!hasPendingEntry(other -> other.commit().equals(entry.commit()))) {
             CommitStatus queued = new CommitStatus(CommitStatus.State.PENDING, "Queued", formatChangeUrl(entry.id()));
             reportVerdict(pullRequest.withStatus(entry.commit(), queued), entry);
         }
@@ -119,7 +171,7 @@ final class StatusReporter {
         writeStatus(
                 pullRequest,
                 CommitStatus.State.SUCCESS,
-                "Landed as " + landedCommit + INCOMPLETE_SUFFIX,
+                formatLanding(landedCommit) + INCOMPLETE_SUFFIX,
                 formatChangeUrl(entry.id()));
     }
 
@@ -133,18 +185,20 @@ final class StatusReporter {
     private void writeVerdict(PullRequest pullRequest, QueueEntry entry) {
         String url = formatChangeUrl(entry.id());
         if (entry.verdict() instanceof Verdict.Landed landed) {
-            writeStatus(pullRequest, CommitStatus.State.SUCCESS, "Landed as " + landed.commit(), url);
+            writeStatus(pullRequest, CommitStatus.State.SUCCESS, formatLanding(landed.commit()), url);
         } else if (entry.verdict() instanceof Verdict.Failed failed) {
             writeStatus(
                     pullRequest,
                     CommitStatus.State.FAILURE,
-                    new FailureText(host, queue, entry.commit(), failed).formatStatus(),
+                    "Failed" + formatBranch("for") + ": "
+                            + new FailureText(host, queue, entry.commit(), failed).formatSummary(),
                     url);
         } else if (entry.verdict() instanceof Verdict.Cancelled cancelled) {
             String actor = cancelled.actor();
             String description = actor.startsWith(QueueEntry.WITHDRAWAL_ACTOR_PREFIX)
-                    ? "Withdrawn: " + actor.substring(QueueEntry.WITHDRAWAL_ACTOR_PREFIX.length())
-                    : "Cancelled by " + actor;
+                    ? "Withdrawn" + formatBranch("from") + ": "
+                            + actor.substring(QueueEntry.WITHDRAWAL_ACTOR_PREFIX.length())
+                    : "Cancelled" + formatBranch("for") + " by " + actor;
             writeStatus(pullRequest, CommitStatus.State.CANCELLED, description, url);
         }
     }
@@ -171,8 +225,13 @@ final class StatusReporter {
         if (entry.verdict() instanceof Verdict.Failed failed) {
 
             text = "Commit " + entry.commit() + " failed in the merge queue:\n\n"
-                    + new FailureText(host, queue, entry.commit(), failed).formatParagraphs() + "See " + link
-                    + (failed.build() == null ? "." : " for the log of build " + failed.build() + ".");
+                    + new FailureText(host, queue, entry.commit(), failed)
+                            .formatParagraphs(queue.listFailedTests(entry.id()))
+                    + queue.findFailedRunUrl(entry.id())
+                            .map(url -> "See " + FailureText.formatLink("the CI's run", url) + " for the log, and "
+                                    + link + " for all builds.")
+                            .orElse("See " + link
+                                    + (failed.build() == null ? "." : " for the log of build " + failed.build() + "."));
         } else if (entry.verdict() instanceof Verdict.Cancelled cancelled) {
             text = "`" + cancelled.actor() + "` cancelled " + link + " in the merge queue.";
         } else {
@@ -193,16 +252,37 @@ final class StatusReporter {
         return config.publicUrl() + "/#/changes/";
     }
 
-    /** Returns whether the status is that of another pull request with the same head, which is queued or has landed. */
-    private boolean showsOtherPullRequest(PullRequest pullRequest) {
-        return Optional.ofNullable(pullRequest.status())
+    /** Pull requests with one head share their status, so a verdict names its branch if there are several queues. */
+    private String formatBranch(String preposition) {
+        return queues.hasSeveralQueues() ? " " + preposition + " " + host.getMainlineBranch() : "";
+    }
+
+    private String formatLanding(@Nullable String landedCommit) {
+        return "Landed as " + landedCommit + formatBranch("on");
+    }
+
+    private boolean hasPendingEntry(Predicate<QueueEntry> predicate) {
+        return queues.listPendingEntries().values().stream().anyMatch(predicate);
+    }
+
+    /**
+     * Returns whether the head shows the status of another pull request, which {@code status} must not replace. A pending change in any
+     * queue keeps its status. A landed one yields to an open pull request and to a later landing.
+     */
+    private boolean yieldsToOtherPullRequest(PullRequest pullRequest, CommitStatus status) {
+        ChangeId id = Optional.ofNullable(pullRequest.status())
                 .map(CommitStatus::url)
                 .filter(url -> url.startsWith(getChangeUrlPrefix()))
                 .flatMap(url -> QueueEntry.parseIdOfOtherPullRequest(
                         url.substring(getChangeUrlPrefix().length()), pullRequest.number()))
-                .flatMap(queue::findEntry)
-                .filter(QueueEntry::isPendingOrLanded)
-                .isPresent();
+                .orElse(null);
+        if (id == null) {
+            return false;
+        }
+        return hasPendingEntry(entry -> entry.id().equals(id))
+                || (!pullRequest.open()
+                        && status.state() != CommitStatus.State.SUCCESS
+                        && queue.findEntry(id).filter(QueueEntry::isLanded).isPresent());
     }
 
     private void writeStatus(PullRequest pullRequest, CommitStatus.State state, String description, String url) {
@@ -210,7 +290,7 @@ final class StatusReporter {
     }
 
     private void writeStatus(PullRequest pullRequest, CommitStatus status) {
-        if (!status.equals(pullRequest.status()) && !showsOtherPullRequest(pullRequest)) {
+        if (!status.equals(pullRequest.status()) && !yieldsToOtherPullRequest(pullRequest, status)) {
             runExclusively(pullRequest.number(), () -> host.setStatus(pullRequest, status));
         }
     }

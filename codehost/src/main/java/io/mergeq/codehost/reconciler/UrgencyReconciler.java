@@ -3,7 +3,7 @@ package io.mergeq.codehost.reconciler;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.reconciler.PullRequestQueue.UrgencyControl;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 record UrgencyReconciler(CodeHost host, PullRequestQueue queue, String labelName, OptionalSteps steps) {
     /** No user name has a space. */
     private static final String LABEL_ACTOR_PREFIX = "the label ";
+
+    /** Returns whether an administrator has given {@code pullRequest} the label. */
+    boolean hasEffectiveLabel(PullRequest pullRequest) {
+        PullRequest.UrgentLabel label = pullRequest.urgentLabel();
+        return label != null && host.isAdministrator(label.user());
+    }
 
     /** {@code previous} is the attempt that preceded the pending change {@code id}. */
     void reconcileUrgency(PullRequest pullRequest, ChangeId id, @Nullable QueueEntry previous) {
@@ -35,7 +41,7 @@ record UrgencyReconciler(CodeHost host, PullRequestQueue queue, String labelName
             if (controls.contains(control)) {
                 return;
             }
-            if (host.isAdministrator(label.user())) {
+            if (hasEffectiveLabel(pullRequest)) {
                 queue.applyUrgencyControl(id, control);
                 return;
             }

@@ -1,5 +1,7 @@
 package io.mergeq.codehost.reconciler;
 
+import com.google.common.math.LongMath;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,7 +13,6 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The pull requests to read, by due time. Requests for one number are merged, and a number is given to one thread at a time.
@@ -32,6 +33,7 @@ final class WorkQueue {
             .thenComparingLong(Item::number);
 
     private final int maxBackgroundCount;
+    private Runnable listener = () -> {};
     private final Map<Long, Item> itemsByNumber = new HashMap<>();
     private final Set<Long> activeNumbers = new HashSet<>();
 
@@ -44,6 +46,17 @@ final class WorkQueue {
     /** At most {@code maxBackgroundCount} numbers that were not immediate are active, so that immediate ones find the host idle. */
     WorkQueue(int maxBackgroundCount) {
         this.maxBackgroundCount = maxBackgroundCount;
+    }
+
+    /** Calls {@code newListener}, which must not block, whenever {@link #getDelayMs} may have decreased. */
+    synchronized void setListener(Runnable newListener) {
+        listener = newListener;
+    }
+
+    /** Returns the time until a number is due, or {@link Long#MAX_VALUE} if none can be taken. */
+    synchronized long getDelayMs() {
+        long delayNs = computeDelayNs();
+        return delayNs == Long.MAX_VALUE ? delayNs : LongMath.divide(Math.max(0, delayNs), 1_000_000, RoundingMode.UP);
     }
 
     /** Makes {@code number} due after {@code delay}, unless it is due earlier. */
@@ -74,15 +87,12 @@ final class WorkQueue {
         itemsByNumber.put(number, item);
         if (!activeNumbers.contains(number)) {
             availableItems.add(item);
-            notifyAll();
+            listener.run();
         }
     }
 
-    /** Waits for at least one due number, and takes up to {@code maxCount}. The caller must release each. */
-    synchronized List<Long> takeNumbers(int maxCount) throws InterruptedException {
-        for (long delayNs = computeDelayNs(); delayNs > 0; delayNs = computeDelayNs()) {
-            TimeUnit.NANOSECONDS.timedWait(this, delayNs);
-        }
+    /** Takes up to {@code maxCount} due numbers. The caller must release each. */
+    synchronized List<Long> takeNumbers(int maxCount) {
         List<Long> numbers = new ArrayList<>();
         while (numbers.size() < maxCount && computeDelayNs() <= 0) {
             Item item = Objects.requireNonNull(availableItems.pollFirst());
@@ -104,7 +114,7 @@ final class WorkQueue {
         if (item != null) {
             availableItems.add(item);
         }
-        notifyAll();
+        listener.run();
     }
 
     private long computeDelayNs() {

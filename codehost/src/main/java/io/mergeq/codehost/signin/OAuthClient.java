@@ -26,17 +26,41 @@ import io.mergeq.config.Role;
 import io.mergeq.config.SignInConfig;
 import java.io.IOException;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** The authorization code flow with PKCE, which Gitea and GitHub serve at the same paths.  */
-public record OAuthClient(CodeHostConfig host, SignInConfig application, URI callbackUrl) {
+public record OAuthClient(
+        CodeHostConfig host,
+        SignInConfig application,
+        URI callbackUrl,
+        Supplier<Map<String, CodeHostConfig>> repositories) {
     private static final int TIMEOUT_MS = 10_000;
     private static final int MAX_TEAM_PAGE_COUNT = 100;
 
-    /** A user of the code host. */
-    public record Account(String login, Role role) {}
+    private static final int REPOSITORY_PAGE_SIZE = 50;
+
+    /** What a user may do in a repository. Build logs are not public, so a public repository admits only its writers. */
+    public enum Permission {
+        READ,
+        WRITE
+    }
+
+    /**
+     * A user of the code host.
+     *
+     * @param permissions has the keys of {@link #repositories} that admit the user, with the empty string for the repository of {@link #host}
+     */
+    public record Account(String login, Role role, Map<String, Permission> permissions) {}
+
+    public OAuthClient(CodeHostConfig host, SignInConfig application, URI callbackUrl) {
+        this(host, application, callbackUrl, Map::of);
+    }
 
     /** The tokens with which mergeq reads a user's rights. {@code refreshToken} is empty if the access token does not expire. */
     public record Grant(String accessToken, String refreshToken) {
@@ -46,15 +70,16 @@ public record OAuthClient(CodeHostConfig host, SignInConfig application, URI cal
         }
     }
 
-    /** Returns empty unless {@code host} has an OAuth application. */
-    public static Optional<OAuthClient> create(CodeHostConfig host) {
+    /** Returns empty unless {@code host} has an OAuth application. {@code repositories} returns the cluster's connections by any key. */
+    public static Optional<OAuthClient> create(
+            CodeHostConfig host, Supplier<Map<String, CodeHostConfig>> repositories) {
         return host.signIn()
-                .map(application ->
-                        new OAuthClient(host, application, URI.create(host.publicUrl() + SignInConfig.CALLBACK_PATH)));
+                .map(application -> new OAuthClient(
+                        host, application, URI.create(host.publicUrl() + SignInConfig.CALLBACK_PATH), repositories));
     }
 
     public OAuthClient withCallbackUrl(URI url) {
-        return new OAuthClient(host, application, url);
+        return new OAuthClient(host, application, url, repositories);
     }
 
     public URI createAuthorizationUrl(String state, String codeVerifier) {
@@ -82,7 +107,7 @@ public record OAuthClient(CodeHostConfig host, SignInConfig application, URI cal
         return requestTokens(new RefreshTokenGrant(new RefreshToken(grant.refreshToken())));
     }
 
-    /** Returns the user of {@code grant}. Build logs are not public, so a public repository admits only its writers. */
+    /** Returns the user of {@code grant}, or throws unless one of the repositories admits that user. */
     public Account identifyUser(Grant grant) throws SignInException {
         try {
             return readAccount(new JsonClient(host.getApiUrl().toString(), grant::accessToken));
@@ -93,15 +118,55 @@ public record OAuthClient(CodeHostConfig host, SignInConfig application, URI cal
 
     private Account readAccount(JsonClient api) throws SignInException {
         String login = Json.requireValue(api.getJson("/user"), "/login").asText();
-        JsonNode repository = api.getJson("/repos/" + host.repository());
-        String permission = Json.requireValue(repository, "/private").asBoolean() ? "pull" : "push";
-        if (!repository.path("permissions").path(permission).asBoolean()) {
-            throw new SignInException(
-                    "user " + login + " has no " + permission + " permission on " + host.repository());
+        Map<String, Permission> permissions = readFurtherPermissions(api);
+        String path = "/repos/" + host.repository();
+        Optional<JsonNode> own =
+                permissions.isEmpty() ? Optional.of(api.getJson(path)) : api.findJson(path, /* absentStatus= */ 403);
+        own.flatMap(OAuthClient::parsePermission).ifPresent(permission -> permissions.put("", permission));
+        if (permissions.isEmpty()) {
+            throw new SignInException("user " + login + " has no " + (isPrivate(own.orElseThrow()) ? "pull" : "push")
+                    + " permission on " + host.repository());
         }
         Optional<String> team = application.administratorTeam();
         return new Account(
-                login, team.isPresent() && isTeamMember(team.get(), api) ? Role.ADMINISTRATOR : Role.SUBMITTER);
+                login,
+                team.isPresent() && isTeamMember(team.get(), api) ? Role.ADMINISTRATOR : Role.SUBMITTER,
+                Map.copyOf(permissions));
+    }
+
+    /** Lists the user's repositories, because a request for each of the cluster's would exhaust that user's rate limit. */
+    private Map<String, Permission> readFurtherPermissions(JsonClient api) {
+        Map<String, String> keysByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        repositories.get().forEach((key, other) -> {
+            if (!key.isEmpty() && other.url().equals(host.url())) {
+                keysByName.put(other.repository(), key);
+            }
+        });
+        Map<String, Permission> permissions = new HashMap<>();
+        if (!keysByName.isEmpty()) {
+            String sizeParameter = host.type() == CodeHostConfig.Type.GITEA ? "limit" : "per_page";
+            for (JsonNode repository : api.listPages(
+                    "/user/repos?" + sizeParameter + "=" + REPOSITORY_PAGE_SIZE, REPOSITORY_PAGE_SIZE, "")) {
+                String key = keysByName.get(repository.path("full_name").asText());
+                if (key != null) {
+                    parsePermission(repository).ifPresent(permission -> permissions.put(key, permission));
+                }
+            }
+        }
+        return permissions;
+    }
+
+    private static Optional<Permission> parsePermission(JsonNode repository) {
+        if (repository.at("/permissions/push").asBoolean()) {
+            return Optional.of(Permission.WRITE);
+        }
+        return Optional.of(Permission.READ)
+                .filter(unused -> isPrivate(repository)
+                        && repository.at("/permissions/pull").asBoolean());
+    }
+
+    private static boolean isPrivate(JsonNode repository) {
+        return Json.requireValue(repository, "/private").asBoolean();
     }
 
     private Grant requestTokens(AuthorizationGrant grant) throws SignInException {

@@ -23,12 +23,25 @@ class HostPollerTest {
     @BeforeEach
     void readEveryPullRequest() throws InterruptedException {
         poller.pollVersions();
-        poller.sweepPullRequests();
+        poller.sweepPullRequests(host::readSettingsVersion);
         for (long number = 1; number <= PULL_REQUEST_COUNT; number++) {
             host.statesByNumber.put(number, new InMemoryCodeHost.State());
             queuedNumbers.add(number);
         }
         assertThat(pollAndRead()).hasSize(PULL_REQUEST_COUNT);
+    }
+
+    @Test
+    void pollsBackOffUntilAPullRequestIsLabelled() {
+        host.statesByNumber.clear();
+        Duration interval = Duration.ofMinutes(1);
+        HostPoller idlePoller = new HostPoller(host, work, tracked, Set.of(), interval);
+        idlePoller.pollVersions();
+        assertThat(idlePoller.getIdlePollDelay()).isEqualTo(Duration.ofMinutes(2));
+
+        host.statesByNumber.put(1L, new InMemoryCodeHost.State());
+        idlePoller.pollVersions();
+        assertThat(idlePoller.getIdlePollDelay()).isEqualTo(interval);
     }
 
     @Test
@@ -75,12 +88,12 @@ class HostPollerTest {
 
     @Test
     void sweepReadsTheOldestFewUnlessTheSettingsHaveChanged() throws InterruptedException {
-        poller.sweepPullRequests();
+        poller.sweepPullRequests(host::readSettingsVersion);
         assertThat(pollAndRead()).containsExactly(1L, 2L);
-        poller.sweepPullRequests();
+        poller.sweepPullRequests(host::readSettingsVersion);
         assertThat(pollAndRead()).containsExactly(3L, 4L);
         host.unsupportedRules.add("a new rule");
-        poller.sweepPullRequests();
+        poller.sweepPullRequests(host::readSettingsVersion);
         assertThat(pollAndRead()).hasSize(PULL_REQUEST_COUNT);
     }
 
@@ -90,6 +103,7 @@ class HostPollerTest {
         work.scheduleNumber(SENTINEL, Duration.ofSeconds(1));
         List<Long> numbers = new ArrayList<>();
         while (true) {
+            Thread.sleep(work.getDelayMs());
             long number = work.takeNumbers(1).get(0);
             work.releaseNumber(number);
             if (number == SENTINEL) {

@@ -8,7 +8,11 @@ import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.MergedPullRequest;
 import io.mergeq.codehost.PullRequest;
+import io.mergeq.codehost.QueueBranch;
 import io.mergeq.codehost.SetupRequirement;
+import io.mergeq.codehost.ci.CiHost;
+import io.mergeq.config.CiConfig;
+import io.mergeq.config.LandingConfig;
 import io.mergeq.config.Token;
 import io.mergeq.git.CommitFiles;
 import java.net.URI;
@@ -33,8 +37,9 @@ final class InMemoryCodeHost implements CodeHost {
         List<BranchRules.Review> reviews;
         PullRequest.HeadHistory history = new PullRequest.HeadHistory(0, 1, Long.MAX_VALUE);
         PullRequest.BaseBranch base = new PullRequest.BaseBranch("main", "tip", true);
-        PullRequest.LabelEvent labelEvent = new PullRequest.LabelEvent("1", "mei", true);
+        PullRequest.LabelEvent labelEvent = new PullRequest.LabelEvent("1", 100, "mei", true);
         PullRequest.UrgentLabel urgentLabel;
+        boolean hasLowPriorityLabel;
         String headBranch;
         String unmetRequirement;
         String unmetRequirementAfterRetargeting;
@@ -52,12 +57,14 @@ final class InMemoryCodeHost implements CodeHost {
         final Map<String, String> commentsByKey = new HashMap<>();
     }
 
-    final Map<Long, State> statesByNumber = new HashMap<>();
+    private String mainlineBranch = "main";
+    Map<Long, State> statesByNumber = new HashMap<>();
     final Set<Long> unreadableNumbers = ConcurrentHashMap.newKeySet();
     final List<String> unsupportedRules = new ArrayList<>();
 
     final Map<String, CommitStatus> statusesByCommit = new HashMap<>();
     boolean available = true;
+    boolean lacksMainline;
     boolean isPrivate = true;
     int readCount;
     int writeCount;
@@ -79,8 +86,22 @@ final class InMemoryCodeHost implements CodeHost {
     }
 
     @Override
-    public String getDefaultBranch() {
-        return "main";
+    public CiHost getCi() {
+        throw new UnsupportedOperationException("the reconciler reads no CI runs");
+    }
+
+    @Override
+    public String getMainlineBranch() {
+        return mainlineBranch;
+    }
+
+    /** The copy shares only the pull requests. */
+    @Override
+    public InMemoryCodeHost forBranch(String branch, LandingConfig landing) {
+        InMemoryCodeHost copy = new InMemoryCodeHost();
+        copy.mainlineBranch = branch;
+        copy.statesByNumber = statesByNumber;
+        return copy;
     }
 
     @Override
@@ -97,7 +118,15 @@ final class InMemoryCodeHost implements CodeHost {
 
     @Override
     public Optional<String> readSettingsVersion() {
+        if (lacksMainline) {
+            throw new CodeHostException("the branch does not exist", 404);
+        }
         return Optional.of(unsupportedRules.toString());
+    }
+
+    @Override
+    public Optional<String> findRefCommit(String ref) {
+        return Optional.empty();
     }
 
     @Override
@@ -129,6 +158,7 @@ final class InMemoryCodeHost implements CodeHost {
                         state.headCommit,
                         state.open ? state.labelEvent : null,
                         state.urgentLabel,
+                        state.hasLowPriorityLabel,
                         createRequirements(state),
                         Suppliers.ofInstance(state.history),
                         () -> "message",
@@ -169,6 +199,15 @@ final class InMemoryCodeHost implements CodeHost {
     }
 
     @Override
+    public Map<Long, String> listOpenBases(String headBranch) {
+        return Map.copyOf(Maps.transformValues(
+                Maps.filterValues(
+                        readPullRequests(List.copyOf(statesByNumber.keySet())),
+                        pull -> pull.open() && headBranch.equals(pull.headBranch())),
+                pull -> pull.base().name()));
+    }
+
+    @Override
     public Optional<String> copyLfsObjects(long number, List<CommitFiles.LfsObject> objects) {
         return Optional.ofNullable(statesByNumber.get(number).lfsRefusal);
     }
@@ -179,6 +218,11 @@ final class InMemoryCodeHost implements CodeHost {
             statusesByCommit.put(pullRequest.headCommit(), status);
             state.status = state.headCommit.equals(pullRequest.headCommit()) ? status : state.status;
         });
+    }
+
+    @Override
+    public Optional<Long> findRepositoryId(String name) {
+        return Optional.empty();
     }
 
     @Override
@@ -220,7 +264,8 @@ final class InMemoryCodeHost implements CodeHost {
             if (state.refusesRetargeting) {
                 throw new CodeHostException("the pull request already exists", 409);
             }
-            state.base = state.ignoresRetargeting ? state.base : new State().base;
+            state.base =
+                    state.ignoresRetargeting ? state.base : new PullRequest.BaseBranch(mainlineBranch, "tip", true);
             state.unmetRequirement = state.unmetRequirementAfterRetargeting;
         });
     }
@@ -233,7 +278,11 @@ final class InMemoryCodeHost implements CodeHost {
     }
 
     @Override
-    public List<SetupRequirement> listSetupRequirements(Optional<Token> administratorToken, List<URI> webhookUrls) {
+    public List<SetupRequirement> listSetupRequirements(
+            Optional<Token> administratorToken,
+            List<URI> webhookUrls,
+            Optional<CiConfig> ci,
+            List<QueueBranch> branches) {
         return List.of();
     }
 

@@ -8,20 +8,25 @@ import com.google.common.collect.Sets;
 import io.mergeq.codehost.reconciler.PullRequestQueue.Phase;
 import io.mergeq.codehost.reconciler.PullRequestQueue.Progress;
 import io.mergeq.codehost.reconciler.PullRequestQueue.UrgencyControl;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.PullRequestOrigin;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** A queue whose verdicts a test decides. */
 final class InMemoryQueue implements PullRequestQueue {
+    final List<Attempt> attempts = new ArrayList<>();
+    CompletableFuture<Void> analysis = CompletableFuture.completedFuture(null);
     final Map<ChangeId, QueueEntry> entriesById = new LinkedHashMap<>();
 
     /** The commits that each later submission holds besides its head. */
@@ -29,8 +34,14 @@ final class InMemoryQueue implements PullRequestQueue {
 
     final ListMultimap<ChangeId, UrgencyControl> urgencyControls = ArrayListMultimap.create();
     Progress progress = new Progress(Phase.ADVANCING, "1 build is running.");
+    final List<ChangeId> confirmedIds = new ArrayList<>();
     String buildLog = "";
+    List<FailedTest> failedTests = List.of();
+    Optional<String> failedRunUrl = Optional.empty();
     final InMemoryRepository repository = new InMemoryRepository();
+
+    final Set<String> queueBranches = new HashSet<>();
+    String refusal;
 
     @Override
     public PullRequestRepository getRepository() {
@@ -45,8 +56,8 @@ final class InMemoryQueue implements PullRequestQueue {
     }
 
     @Override
-    public boolean containsChange(ChangeId id) {
-        return entriesById.containsKey(id);
+    public boolean isQueueBranch(String branch) {
+        return queueBranches.contains(branch);
     }
 
     @Override
@@ -80,6 +91,16 @@ final class InMemoryQueue implements PullRequestQueue {
     }
 
     @Override
+    public List<FailedTest> listFailedTests(ChangeId id) {
+        return failedTests;
+    }
+
+    @Override
+    public Optional<String> findFailedRunUrl(ChangeId id) {
+        return failedRunUrl;
+    }
+
+    @Override
     public List<UrgencyControl> listUrgencyControls(ChangeId id) {
         return List.copyOf(Lists.reverse(urgencyControls.get(id)));
     }
@@ -90,12 +111,26 @@ final class InMemoryQueue implements PullRequestQueue {
     }
 
     @Override
-    public Optional<String> submitEntry(
-            ChangeId id, String commit, PullRequestOrigin origin, String submitter, String message) {
+    public Answer submitEntry(
+            Attempt attempt, String commit, PullRequestOrigin origin, String submitter, String message) {
+        attempts.add(attempt);
+        if (refusal != null) {
+            return new Answer.Refused(refusal);
+        }
+        if (!analysis.isDone()) {
+            attempt.progress().getTicket().setAwaitedRun(analysis, () -> {});
+            return new Answer.Analyzing();
+        }
+        ChangeId id = attempt.id();
         List<String> ownCommits = new ArrayList<>(intermediateCommits);
         ownCommits.add(commit);
         entriesById.putIfAbsent(id, new QueueEntry(id, commit, ownCommits, null, origin, null));
-        return Optional.empty();
+        return new Answer.Accepted();
+    }
+
+    @Override
+    public void confirmChange(ChangeId id, String actor) {
+        confirmedIds.add(id);
     }
 
     @Override

@@ -3,7 +3,8 @@ package io.mergeq.codehost.reconciler;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.CommitFiles;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,6 +29,8 @@ final class InMemoryRepository implements PullRequestRepository {
     boolean inspected = true;
     boolean reverted;
     boolean copied;
+    LandingStatus landingStatus = LandingStatus.CONFIRMED;
+    boolean hasSameDiff;
     Instant landingTime = Instant.MAX;
 
     @Override
@@ -40,6 +43,11 @@ final class InMemoryRepository implements PullRequestRepository {
     @Override
     public List<String> listUnshownPaths(ChangeId id, Instant time) {
         return time.isAfter(Instant.EPOCH) ? List.of() : unshownPathsByTip.get("main");
+    }
+
+    @Override
+    public boolean hasSameDiff(String approvedCommit, Instant time, String head, String targetTip) {
+        return hasSameDiff;
     }
 
     @Override
@@ -60,6 +68,11 @@ final class InMemoryRepository implements PullRequestRepository {
     @Override
     public boolean lacksLanding(String hostTip, String landing) {
         return copied;
+    }
+
+    @Override
+    public LandingStatus readLandingStatus(String hostTip, Verdict.Landed landing) {
+        return landingStatus;
     }
 
     @Override

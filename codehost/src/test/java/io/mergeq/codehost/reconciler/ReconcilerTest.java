@@ -8,13 +8,14 @@ import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.PullRequest;
+import io.mergeq.codehost.WebhookHint;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CodeHostCredentials;
 import io.mergeq.config.Token;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.CommitFiles;
 import java.net.URI;
 import java.time.Duration;
@@ -60,6 +61,18 @@ class ReconcilerTest {
         reconcileAfterFailover(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pullRequestConfirmsItsChangeOnlyWhileItQualifies(boolean hasLabel) {
+        if (!hasLabel) {
+            pullRequest.labelEvent = null;
+        }
+
+        reconcileAfterFailover(1);
+
+        assertThat(queue.confirmedIds.contains(FIRST)).isEqualTo(hasLabel);
+    }
+
     @Test
     void unchangedPullRequestCausesNoFurtherWriteOrChange() {
         reconcileAfterFailover(1);
@@ -89,8 +102,20 @@ class ReconcilerTest {
         assertThat(pullRequest.labelEvent).isNull();
         assertThat(queue.entriesById).containsOnlyKeys(FIRST);
 
-        pullRequest.labelEvent = new PullRequest.LabelEvent("2", "mei", true);
+        pullRequest.labelEvent = new PullRequest.LabelEvent("2", 100, "mei", true);
         reconcileAfterFailover(1);
+        assertThat(queue.entriesById).containsOnlyKeys(FIRST, new ChangeId("pr-1-2"));
+    }
+
+    @Test
+    void pullRequestOfARestoredHostDoesNotGetTheVerdictOfALostOne() {
+        queue.resolveChange(FIRST, LANDED);
+        pullRequest.headCommit = "unrelated";
+        pullRequest.labelEvent = new PullRequest.LabelEvent("1", 200, "mei", true);
+
+        reconcileAfterFailover(1);
+
+        assertThat(pullRequest.commentsByKey).isEmpty();
         assertThat(queue.entriesById).containsOnlyKeys(FIRST, new ChangeId("pr-1-2"));
     }
 
@@ -111,7 +136,7 @@ class ReconcilerTest {
     void newLeaderMarksALandedPullRequestMergedEvenWithoutItsLabel() {
         queue.resolveChange(FIRST, LANDED);
         pullRequest.labelEvent = null;
-        try (ReconcilerLoop unused = ReconcilerLoop.start(host, reader, queue, CONFIG)) {
+        try (ReconcilerLoop unused = new InMemoryQueues(host, queue).startLoop(reader)) {
             await().until(() -> !host.readPullRequests(List.of(1L)).get(1L).open());
         }
     }
@@ -141,8 +166,7 @@ class ReconcilerTest {
         queue.resolveChange(FIRST, LANDED);
         assertChildIsWithdrawn();
 
-        Reconciler reconciler = new Reconciler(host, queue, CONFIG);
-        reconciler.recordFinalEntry(queue.entriesById.get(FIRST));
+        InMemoryQueues reconciler = new InMemoryQueues(host, queue);
         reconciler.reconcilePullRequest(2, host.readPullRequests(List.of(2L)).get(2L));
         assertThat(child.status.description()).contains("refuses to change the base");
         assertThat(child.labelEvent).isNull();
@@ -156,8 +180,7 @@ class ReconcilerTest {
         child.retargetFailureCount = Integer.MAX_VALUE;
         child.retargetFailureStatus = 500;
         host.statesByNumber.put(2L, child);
-        Reconciler reconciler = new Reconciler(host, queue, CONFIG);
-        reconciler.recordFinalEntry(queue.entriesById.get(FIRST));
+        InMemoryQueues reconciler = new InMemoryQueues(host, queue);
         PullRequest read = host.readPullRequests(List.of(2L)).get(2L);
         assertThatThrownBy(() -> reconciler.reconcilePullRequest(2, read)).hasMessage("bad gateway");
         assertThat(child.labelEvent).isNotNull();
@@ -167,6 +190,23 @@ class ReconcilerTest {
 
         assertThat(child.status.description()).isEqualTo("Not queued: its commits are already on main");
         assertThat(child.labelEvent).isNull();
+    }
+
+    @Test
+    void lostLandingLeavesThePullRequestAndItsBranch() {
+        queue.resolveChange(FIRST, LANDED);
+        queue.repository.landingStatus = PullRequestRepository.LandingStatus.UNRESOLVED;
+        int writeCount = host.writeCount;
+        reconcileAfterFailover(1);
+        assertThat(host.writeCount).isEqualTo(writeCount);
+
+        queue.repository.landingStatus = PullRequestRepository.LandingStatus.LOST;
+        reconcileAfterFailover(1);
+
+        assertThat(pullRequest.open).isTrue();
+        assertThat(pullRequest.labelEvent).isNull();
+        assertThat(pullRequest.status.description()).contains("rollback");
+        assertThat(queue.repository.deletedBranches).isEmpty();
     }
 
     @Test
@@ -218,11 +258,52 @@ class ReconcilerTest {
         assertThat(reader.readRetryingUnreadable(List.of(1L, 2L, 3L, 4L)).failedNumbers())
                 .containsExactly(1L);
 
-        try (ReconcilerLoop unused = ReconcilerLoop.start(host, reader, queue, CONFIG)) {
+        try (ReconcilerLoop unused = new InMemoryQueues(host, queue).startLoop(reader)) {
             host.unreadableNumbers.clear();
             await().until(() -> review.findBlockedChanges(List.of(FIRST)).isEmpty());
         }
         assertThat(queue.entriesById.values()).hasSize(3).allMatch(QueueEntry::isPending);
+    }
+
+    @Test
+    void pullRequestThatStaysUnreadableIsReportedUntilItIsRead() {
+        host.unreadableNumbers.add(1L);
+        try (ReconcilerLoop loop = new InMemoryQueues(host, queue).startLoop(reader)) {
+            await().untilAsserted(() -> assertThat(loop.describeStuckPullRequests())
+                    .contains("the requests for pull request 1 keep failing: internal error"));
+            assertThat(loop.findPollFailure()).isEmpty();
+
+            host.unreadableNumbers.clear();
+            loop.acceptHint(new WebhookHint(1, true, "", null));
+            await().until(() -> loop.describeStuckPullRequests().isEmpty());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, main, true, true",
+        "false, main, true, false",
+        "true, other, true, false",
+        "true, main, false, false"
+    })
+    void approvalOfAnEarlierCommitCountsOnlyForTheSameDiffAndIfTheRulesKeepIt(
+            boolean survivesPush, String baseBranch, boolean hasSameDiff, boolean expectedQueued) {
+        InMemoryCodeHost.State updated = approveChild("main");
+        updated.reviews =
+                List.of(new BranchRules.Review("ada", true, "earlier", baseBranch, 5, Instant.EPOCH, survivesPush));
+        queue.repository.hasSameDiff = hasSameDiff;
+        reconcileAfterFailover(2);
+        assertThat(queue.entriesById.containsKey(CHILD)).isEqualTo(expectedQueued);
+    }
+
+    @Test
+    void keptApprovalCoversNoEditThatTheDiffOmits() {
+        InMemoryCodeHost.State updated = approveChild("main");
+        updated.reviews = List.of(new BranchRules.Review("ada", true, "earlier", "main", 5, Instant.EPOCH, true));
+        queue.repository.hasSameDiff = true;
+        queue.repository.unshownPathsByTip.put("main", "users.py");
+        reconcileAfterFailover(2);
+        assertChildIsWithdrawn();
     }
 
     @Test
@@ -325,7 +406,8 @@ class ReconcilerTest {
                             ownersCommit.equals("head") ? child.headCommit : ownersCommit,
                             "main",
                             4,
-                            Instant.EPOCH));
+                            Instant.EPOCH,
+                            false));
         }
         queue.repository.textsByPath.put(".github/CODEOWNERS", "/billing/ @raj @noor");
         queue.repository.modifiedPaths.add("billing/rates.txt");
@@ -399,7 +481,7 @@ class ReconcilerTest {
         reconcileAfterFailover(3);
         InMemoryCodeHost.State child = approveChild("branch-3");
         reconcileAfterFailover(2);
-        assertThat(queue.containsChange(CHILD)).isEqualTo(expectedQueued);
+        assertThat(queue.entriesById.containsKey(CHILD)).isEqualTo(expectedQueued);
         assertThat(child.status.description())
                 .contains(expectedQueued ? "Queued" : "ada approved a diff that may have omitted commits");
     }
@@ -412,13 +494,12 @@ class ReconcilerTest {
         queue.resolveChange(FIRST, LANDED);
         assertChildIsWithdrawn();
 
-        Reconciler reconciler = new Reconciler(host, queue, CONFIG);
-        reconciler.recordFinalEntry(queue.entriesById.get(FIRST));
+        InMemoryQueues reconciler = new InMemoryQueues(host, queue);
         reconciler.reconcilePullRequest(2, host.readPullRequests(List.of(2L)).get(2L));
         assertThat(queue.entriesById).containsOnlyKeys(FIRST, CHILD);
         assertThat(child.status.description()).contains("may have omitted commits");
 
-        child.reviews = List.of(new BranchRules.Review("ada", true, child.headCommit, "main", 6, Instant.EPOCH));
+        child.reviews = List.of(new BranchRules.Review("ada", true, child.headCommit, "main", 6, Instant.EPOCH, false));
         reconcileAfterFailover(2);
         assertThat(review.findBlockedChanges(List.of(new ChangeId("pr-2-2")))).isEmpty();
     }
@@ -468,7 +549,7 @@ class ReconcilerTest {
         pullRequest.headBranch = "renamed";
         approveChild(baseBranch).base = new PullRequest.BaseBranch(baseBranch, pullRequest.headCommit, false);
         reconcileAfterFailover(2);
-        assertThat(queue.containsChange(CHILD)).isEqualTo(expectedQueued);
+        assertThat(queue.entriesById.containsKey(CHILD)).isEqualTo(expectedQueued);
     }
 
     @ParameterizedTest
@@ -477,7 +558,7 @@ class ReconcilerTest {
         pullRequest.history = new PullRequest.HeadHistory(0, 1, 10);
         approveChild("branch-1").history = new PullRequest.HeadHistory(0, retargetTime, Long.MAX_VALUE);
         reconcileAfterFailover(2);
-        assertThat(queue.containsChange(CHILD)).isEqualTo(expectedQueued);
+        assertThat(queue.entriesById.containsKey(CHILD)).isEqualTo(expectedQueued);
     }
 
     @ParameterizedTest
@@ -491,10 +572,9 @@ class ReconcilerTest {
         reconcileAfterFailover(3);
         approveChild("branch-1");
 
-        Reconciler reconciler = new Reconciler(host, queue, CONFIG);
-        reconciler.recordFinalEntry(queue.entriesById.get(FIRST));
+        InMemoryQueues reconciler = new InMemoryQueues(host, queue);
         reconciler.reconcilePullRequest(2, host.readPullRequests(List.of(2L)).get(2L));
-        assertThat(queue.containsChange(CHILD)).isEqualTo(expectedQueued);
+        assertThat(queue.entriesById.containsKey(CHILD)).isEqualTo(expectedQueued);
     }
 
     @Test
@@ -550,7 +630,7 @@ class ReconcilerTest {
         InMemoryCodeHost.State child = openChild(false);
         child.retargetFailureCount = failureCount;
         queue.resolveChange(FIRST, LANDED);
-        Reconciler reconciler = new Reconciler(host, queue, CONFIG);
+        InMemoryQueues reconciler = new InMemoryQueues(host, queue);
         List<String> basesAtMerge = new ArrayList<>();
         pullRequest.mergeListener = () -> basesAtMerge.add(child.base.name());
         for (int count = 0; count < OptionalSteps.MAX_LIMITED_ATTEMPT_COUNT && pullRequest.open; count++) {
@@ -570,7 +650,7 @@ class ReconcilerTest {
         child.retargetFailureCount = OptionalSteps.MAX_LIMITED_ATTEMPT_COUNT;
         queue.resolveChange(FIRST, LANDED);
         pullRequest.open = false;
-        Reconciler reconciler = new Reconciler(host, queue, CONFIG);
+        InMemoryQueues reconciler = new InMemoryQueues(host, queue);
         for (int count = 0; count < OptionalSteps.MAX_LIMITED_ATTEMPT_COUNT; count++) {
             assertThat(pullRequest.status.state()).isEqualTo(CommitStatus.State.PENDING);
             assertThatThrownBy(() -> reconciler.reconcilePullRequest(
@@ -600,7 +680,7 @@ class ReconcilerTest {
         reconcileAfterFailover(2);
         queue.resolveChange(FIRST, LANDED);
         child.base = pullRequest.base;
-        child.reviews = List.of(new BranchRules.Review("ada", true, child.headCommit, "", 5, Instant.EPOCH));
+        child.reviews = List.of(new BranchRules.Review("ada", true, child.headCommit, "", 5, Instant.EPOCH, false));
         child.history = new PullRequest.HeadHistory(9, 0, 9, 0, new TreeMap<>(), Set.of());
         assertThat(review.findBlockedChanges(List.of(CHILD))).isEmpty();
     }
@@ -634,7 +714,7 @@ class ReconcilerTest {
     void newLabelSubmitsAContainedPullRequestAgainBecauseItsLandingMayBeReverted() {
         InMemoryCodeHost.State contained = failContainedPullRequest(null);
         queue.resolveChange(FIRST, LANDED);
-        contained.labelEvent = new PullRequest.LabelEvent("2", "mei", true);
+        contained.labelEvent = new PullRequest.LabelEvent("2", 100, "mei", true);
         reconcileAfterFailover(2);
         assertThat(contained.open).isTrue();
         assertThat(queue.entriesById).containsKey(new ChangeId("pr-2-2"));
@@ -658,10 +738,11 @@ class ReconcilerTest {
         reconcileAfterFailover(1);
         pullRequest.open = true;
         pullRequest.history = new PullRequest.HeadHistory(7, 7, Long.MAX_VALUE);
-        pullRequest.labelEvent = labelEventId == null ? null : new PullRequest.LabelEvent(labelEventId, "mei", true);
+        pullRequest.labelEvent =
+                labelEventId == null ? null : new PullRequest.LabelEvent(labelEventId, 100, "mei", true);
         reconcileAfterFailover(1);
         assertThat(pullRequest.open).isTrue();
-        assertThat(queue.containsChange(new ChangeId("pr-1-2"))).isEqualTo(expectedQueued);
+        assertThat(queue.entriesById.containsKey(new ChangeId("pr-1-2"))).isEqualTo(expectedQueued);
         assertThat(queue.repository.deletedBranches).hasSize(1);
     }
 
@@ -683,7 +764,8 @@ class ReconcilerTest {
     /** Opens a pull request against main that was approved at time 5, against {@code baseBranch}. */
     private InMemoryCodeHost.State approveChild(String baseBranch) {
         InMemoryCodeHost.State child = new InMemoryCodeHost.State();
-        child.reviews = List.of(new BranchRules.Review("ada", true, child.headCommit, baseBranch, 5, Instant.EPOCH));
+        child.reviews =
+                List.of(new BranchRules.Review("ada", true, child.headCommit, baseBranch, 5, Instant.EPOCH, false));
         host.statesByNumber.put(2L, child);
         return child;
     }
@@ -702,7 +784,7 @@ class ReconcilerTest {
     }
 
     private void reconcileAfterFailover(long number) {
-        new Reconciler(host, queue, CONFIG)
+        new InMemoryQueues(host, queue)
                 .reconcilePullRequest(
                         number, host.readPullRequests(List.of(number)).get(number));
     }

@@ -10,11 +10,13 @@ import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.reconciler.PullRequestQueue.Phase;
 import io.mergeq.codehost.reconciler.PullRequestQueue.Progress;
 import io.mergeq.codehost.reconciler.PullRequestQueue.UrgencyControl;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.Verdict;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +29,7 @@ class ReportingTest {
     private final InMemoryCodeHost host = new InMemoryCodeHost();
     private final InMemoryQueue queue = new InMemoryQueue();
     private final InMemoryCodeHost.State pullRequest = new InMemoryCodeHost.State();
-    private final Reconciler reconciler = new Reconciler(host, queue, ReconcilerTest.CONFIG);
+    private final InMemoryQueues reconciler = new InMemoryQueues(host, queue);
 
     @BeforeEach
     void queuePullRequest() {
@@ -85,6 +87,32 @@ class ReportingTest {
                 .isEqualTo("Failed: it probably conflicts with #2; build b3 failed");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void failureCommentQuotesTheFailedTestsAsCodeUnlessItIsPublic(boolean isPrivate) {
+        host.isPrivate = isPrivate;
+        queue.failedTests = List.of(
+                new FailedTest("shop", "Cart#adds", "expected 3\r@team\n\n```<b>"), new FailedTest("lib", "", ""));
+
+        String comment = failWithConflict();
+
+        if (isPrivate) {
+            assertThat(comment)
+                    .contains(
+                            "The failed tests:\n\n    Cart#adds of shop\n      expected 3\n      @team\n      \n      ```<b>\n\n");
+        } else {
+            assertThat(comment).contains("tests are not named").doesNotContain("Cart", "expected 3");
+        }
+    }
+
+    @Test
+    void failureCommentLinksToTheRunOfTheTeamsCi() {
+        queue.failedRunUrl = Optional.of("http://127.0.0.1/#/builds/7>)@all");
+
+        assertThat(failWithConflict())
+                .contains("See [the CI's run](<http://127.0.0.1/#/builds/7%3E)@all>) for the log");
+    }
+
     @Test
     void failureCommentInAPublicRepositoryHasOnlyLocations() {
         host.isPrivate = false;
@@ -121,6 +149,19 @@ class ReportingTest {
         }
         reconcilePullRequest(1);
         assertThat(pullRequest.labelEvent).isNull();
+    }
+
+    @Test
+    void commentsWithTheCommandOfARefusal() {
+        InMemoryCodeHost.State refused = new InMemoryCodeHost.State();
+        host.statesByNumber.put(2L, refused);
+        queue.refusal = "the queue is full";
+        reconcilePullRequest(2);
+        assertThat(refused.commentsByKey).isEmpty();
+
+        queue.refusal = "contains a reverted commit; run `git rebase --onto a b` on the branch";
+        reconcilePullRequest(2);
+        assertThat(refused.commentsByKey.values()).singleElement().asString().contains(queue.refusal);
     }
 
     @Test

@@ -9,7 +9,7 @@ class WorkQueueTest {
     private final WorkQueue work = new WorkQueue(2);
 
     @Test
-    void immediateNumbersPrecedeOverdueOnesAndRepetitionsAreMerged() throws InterruptedException {
+    void immediateNumbersPrecedeOverdueOnesAndRepetitionsAreMerged() {
         work.scheduleNumber(1, Duration.ofNanos(1));
         work.scheduleNumber(2, Duration.ofHours(1));
         work.scheduleNumber(3, Duration.ofHours(1));
@@ -19,7 +19,7 @@ class WorkQueueTest {
     }
 
     @Test
-    void bulkNumbersAreLimitedSoThatImmediateOnesDoNotWait() throws InterruptedException {
+    void bulkNumbersAreLimitedSoThatImmediateOnesDoNotWait() {
         work.scheduleNumber(1, Duration.ofNanos(1));
         work.scheduleBulkNumber(2);
         work.scheduleBulkNumber(3);
@@ -32,7 +32,7 @@ class WorkQueueTest {
     }
 
     @Test
-    void numberScheduledWhileActiveIsTakenAgainOnlyAfterItsRelease() throws InterruptedException {
+    void numberScheduledWhileActiveIsTakenAgainOnlyAfterItsRelease() {
         work.scheduleNumber(1, Duration.ZERO);
         assertThat(work.takeNumbers(10)).containsExactly(1L);
         work.scheduleNumber(1, Duration.ZERO);

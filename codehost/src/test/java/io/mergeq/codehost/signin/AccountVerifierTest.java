@@ -16,6 +16,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,6 +32,8 @@ class AccountVerifierTest {
     private final AtomicLong timeNs = new AtomicLong();
     private volatile String validToken = "first";
     private volatile boolean available = true;
+    private final Map<String, CodeHostConfig> repositories = new ConcurrentHashMap<>();
+    private CodeHostConfig host;
     private HttpServer server;
     private AccountVerifier verifier;
 
@@ -68,7 +71,7 @@ class AccountVerifierTest {
         server.start();
         URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
         SignInConfig application = new SignInConfig("client", Token.generate(), Optional.of("acme/Owners"));
-        CodeHostConfig host = new CodeHostConfig(
+        host = new CodeHostConfig(
                 CodeHostConfig.Type.GITEA,
                 url,
                 "acme/app",
@@ -79,12 +82,40 @@ class AccountVerifierTest {
                 new CodeHostCredentials.AccessToken(Token.generate()),
                 Optional.of(application),
                 CodeHostConfig.Mode.LIVE);
-        verifier = new AccountVerifier(new OAuthClient(host, application, url), new Ticker() {
+        verifier = new AccountVerifier(new OAuthClient(host, application, url, () -> repositories), new Ticker() {
             @Override
             public long read() {
                 return timeNs.get();
             }
         });
+    }
+
+    @Test
+    void userHasOnlyTheFurtherRepositoriesThatTheHostLists() throws SignInException {
+        for (String name : List.of("written", "read", "public", "hidden")) {
+            repositories.put(
+                    name,
+                    new CodeHostConfig(
+                            host.type(),
+                            host.url(),
+                            "acme/" + name,
+                            host.label(),
+                            host.publicUrl(),
+                            host.webhookSecret(),
+                            host.pollInterval(),
+                            host.credentials(),
+                            Optional.empty(),
+                            host.mode()));
+        }
+        bodiesByPath.remove("/api/v1/repos/acme/renamed");
+        bodiesByPath.put("/api/v1/user/repos?limit=50&page=1", """
+                [{"full_name": "Acme/written", "private": false, "permissions": {"pull": true, "push": true}},
+                 {"full_name": "acme/read", "private": true, "permissions": {"pull": true}},
+                 {"full_name": "acme/public", "private": false, "permissions": {"pull": true}},
+                 {"full_name": "acme/unrelated", "private": true, "permissions": {"pull": true}}]""");
+
+        assertThat(verifier.verifyAccount(GRANT).permissions())
+                .isEqualTo(Map.of("written", OAuthClient.Permission.WRITE, "read", OAuthClient.Permission.READ));
     }
 
     @AfterEach

@@ -40,6 +40,9 @@ record AmbiguityCheck(String text, Functions functions, AbandonedJobs abandonedJ
         /** A statement of the script itself, whose last status is that of the script. */
         TOP_LEVEL,
         REQUIRED,
+
+        /** Like {@link #REQUIRED}, for a subshell or a block after {@code ||}, whose last status is that of the block. */
+        BLOCK,
         CONDITION,
 
         /** Before {@code || true}. */
@@ -61,7 +64,7 @@ record AmbiguityCheck(String text, Functions functions, AbandonedJobs abandonedJ
     }
 
     private void checkBlock(List<Statement> block, Context context) {
-        Context innerContext = context == Context.TOP_LEVEL ? Context.REQUIRED : context;
+        Context innerContext = context == Context.TOP_LEVEL || context == Context.BLOCK ? Context.REQUIRED : context;
         for (int statementIndex = 0; statementIndex < block.size(); statementIndex++) {
             Statement statement = block.get(statementIndex);
             if (abandonedJobs.contains(statement)) {
@@ -75,7 +78,11 @@ record AmbiguityCheck(String text, Functions functions, AbandonedJobs abandonedJ
                 throw createError(statement.end(), "nothing waits for the status of this job; remove the '&'");
             }
             Evaluation evaluation = new Evaluation(
-                    statement, statement.findFirstUnhandledIndex(), statement.findFirstRequiredIndex(), isLast);
+                    statement,
+                    statement.findFirstUnhandledIndex(),
+                    statement.findFirstRequiredIndex(),
+                    isLast,
+                    context == Context.BLOCK && statementIndex == block.size() - 1);
             for (int index = 0; index < statement.pipelines().size(); index++) {
                 Pipeline pipeline = statement.pipelines().get(index);
                 boolean isIgnored = index < evaluation.unhandledIndex && statement.ignoresFailure();
@@ -85,12 +92,16 @@ record AmbiguityCheck(String text, Functions functions, AbandonedJobs abandonedJ
                 if (innerContext != Context.IGNORED && !isIgnored) {
                     checkTestedBlocks(evaluation, index);
                 }
-                checkPipeline(pipeline, isIgnored ? Context.IGNORED : innerContext);
+                checkPipeline(
+                        pipeline,
+                        isIgnored ? Context.IGNORED : innerContext,
+                        index > 0 && index == evaluation.unhandledIndex);
             }
         }
     }
 
-    private record Evaluation(Statement statement, int unhandledIndex, int requiredIndex, boolean isLast) {}
+    private record Evaluation(
+            Statement statement, int unhandledIndex, int requiredIndex, boolean isLast, boolean endsBlock) {}
 
     private void checkStatus(Evaluation evaluation, int index) {
         Statement statement = evaluation.statement;
@@ -109,9 +120,14 @@ record AmbiguityCheck(String text, Functions functions, AbandonedJobs abandonedJ
                     pipeline.getEnd(),
                     "'!' applies to the command after the '|', and not to the search; end the pipeline with 'grep'");
         }
+        boolean failsEitherWay = evaluation.endsBlock
+                && finalCommand.hasName("return", "exit")
+                && String.join(" ", finalCommand.getArguments()).matches("[1-9]\\d?");
         if (guardsNext
                 && !handled
+                && !failsEitherWay
                 && !pipeline.isPredicate()
+                && !pipeline.commands().stream().allMatch(command -> command.hasName("echo", "printf"))
                 && finalCommand.hasName("break", "continue", "return", "exit")) {
             String name = finalCommand.getName();
             throw createError(
@@ -131,7 +147,7 @@ record AmbiguityCheck(String text, Functions functions, AbandonedJobs abandonedJ
         }
     }
 
-    private void checkPipeline(Pipeline pipeline, Context context) {
+    private void checkPipeline(Pipeline pipeline, Context context, boolean handlesFailure) {
         Command first = pipeline.commands().get(0);
         boolean startsWithText = first.hasName("echo", "printf") || (first.hasHereDocument() && first.isFilter());
         for (Command command : pipeline.commands()) {
@@ -148,7 +164,10 @@ record AmbiguityCheck(String text, Functions functions, AbandonedJobs abandonedJ
                 checkBlock(condition, context == Context.IGNORED ? context : Context.CONDITION);
             }
             Context bodyContext = command.kind() == Command.Kind.FUNCTION_DEFINITION ? Context.REQUIRED : context;
-            command.bodies().forEach(body -> checkBlock(body, bodyContext));
+            boolean isBlock = context == Context.REQUIRED
+                    && (command.kind() == Command.Kind.SUBSHELL
+                            || (handlesFailure && command.kind() == Command.Kind.BLOCK));
+            command.bodies().forEach(body -> checkBlock(body, isBlock ? Context.BLOCK : bodyContext));
             command.substitutions().forEach(substitution -> checkSubstitution(command, substitution, context));
             command.nestedScript().ifPresent(script -> checkNestedScript(command, script, context));
         }

@@ -1,5 +1,6 @@
 package io.mergeq.config.shell;
 
+import com.google.common.collect.Lists;
 import io.mergeq.config.shell.Statement.Substitution;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +35,10 @@ record Command(
     private static final Set<String> LOOKUPS = Set.of("ls", "find", "cat", "head", "tail", "stat", "readlink");
     private static final Pattern DISCARDED_ERRORS = Pattern.compile("\\s2>(\\s*+/dev/null|&-)");
     private static final Pattern SYSTEM_DIRECTORY = Pattern.compile("^(/usr(/local)?)?/bin/");
+
+    /** It admits only the placeholder <code>{}</code>, because xargs(1) would replace another in inserted text too. */
+    private static final Pattern XARGS_PREFIX =
+            Pattern.compile("xargs( --(?!replace)\\S*+| -[0rtx]*+([adnsLP] ?\\S++|I ?\\{})?)*+");
 
     enum Kind {
         SIMPLE,
@@ -168,6 +173,21 @@ record Command(
 
     boolean isGrep() {
         return GREPS.contains(getName()) || startsWith("git", "grep");
+    }
+
+    /** Returns the name of the {@code grep} that it runs as {@code xargs grep} or {@code find -exec grep {} +}. */
+    Optional<Word> findStartedGrep() {
+        for (int index = 1; index < words.size(); index++) {
+            String prefix = String.join(" ", Lists.transform(words.subList(0, index), Command::getProgramName));
+            if (GREPS.contains(getProgramName(words.get(index)))
+                    && (XARGS_PREFIX.matcher(prefix).matches()
+                            || (prefix.matches("(?s)find .*-exec(dir)?")
+                                    && getArguments().contains("+")
+                                    && !getArguments().contains(";")))) {
+                return Optional.of(words.get(index));
+            }
+        }
+        return Optional.empty();
     }
 
     /** Returns whether the status 1 means "false" and not "failed". */

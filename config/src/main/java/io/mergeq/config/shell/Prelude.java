@@ -18,6 +18,12 @@ final class Prelude {
               command -p cat <&3;
             };
             mergeq_accept_status() { local mq_status=$?; case $mq_status in "$1"|"${2-}"|"${3-}") ;; *) return "$mq_status";; esac; };
+            mergeq_keep_status() {
+              local mq_status=$? mq_accepted=$1; shift;
+              while [ $# != 1 ]; do [ "$1" = 0 ] || mq_accepted=; shift; done;
+              [[ " $mq_accepted " = *" $mq_status "* || $- != *e* ]] || exit "$mq_status";
+              return "$mq_status";
+            };
             mergeq_require_no_match() { while [ $# != 1 ]; do [ "$1" = 0 ] || return "$1"; shift; done; [ "$1" = 1 ]; };
             mergeq_check_search() {
               local mq_status=$? mq_element;
@@ -38,6 +44,12 @@ final class Prelude {
               [ -z "$(echo "$mq_text" | command -p sed '/: warning: /d')" ] || return 2; return 1;
             };
             mergeq_print_source_prefix() { case ${1-/} in */*) ;; *) [ ! -f "$1" ] || echo ./;; esac; };
+            mergeq_start_source() {
+              local mq_status=$?;
+              [ -f "${1-}" ] && ! command -p grep -Eq '[-.:][[:alnum:]_]* *[(] *[)]|function +[[:alnum:]_]*[-.:]|(^|[;&|[:space:]])(source|[.]) ' -- "$1" || set +o posix;
+              return "$mq_status";
+            };
+            mergeq_end_source() { local mq_status=$?; set -o posix; return "$mq_status"; };
             mergeq_report_failure() {
               case $?:$mergeq_flags in 0:*|"${1-}":*) ;; 75:*e*) builtin kill -USR2 $$;; *e*) builtin kill -USR1 $$;; esac;
             };

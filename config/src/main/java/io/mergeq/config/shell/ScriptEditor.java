@@ -5,6 +5,7 @@ import io.mergeq.config.shell.Statement.Substitution;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -20,6 +21,8 @@ final class ScriptEditor {
 
     /** A word whose expansion has no side effect. */
     private static final Pattern REPEATABLE_WORD = Pattern.compile("[-\\w.:${}\"'@*#%/]+");
+
+    private static final Pattern STATUS_PARAMETER = Pattern.compile("\\$\\{?(\\?|PIPESTATUS)");
 
     private final Map<Integer, String> prefixesByOffset = new HashMap<>();
     private final Map<Integer, String> suffixesByOffset = new HashMap<>();
@@ -71,8 +74,50 @@ final class ScriptEditor {
     private void editBlock(List<Statement> block, Context context) {
         boolean outerSetsPipefail = setsPipefail;
         setsPipefail |= Statement.setsPipefail(block);
-        block.forEach(statement -> editStatement(statement, context));
+        for (int index = 0; index < block.size(); index++) {
+            Statement statement = block.get(index);
+            String nextPipeline = index + 1 < block.size() ? getFirstPipelineText(block.get(index + 1)) : "";
+            if (context.allowsFalse && STATUS_PARAMETER.matcher(nextPipeline).find()) {
+                // The next statement reads the status, so a false predicate must not get status 0.
+                editStatement(statement, new Context(context.isCondition, context.reportsSubstitutions, false));
+                if (!nextPipeline.contains("PIPESTATUS")) {
+                    keepFalseStatus(statement);
+                }
+            } else {
+                editStatement(statement, context);
+            }
+        }
         setsPipefail = outerSetsPipefail;
+    }
+
+    private String getFirstPipelineText(Statement statement) {
+        Pipeline first = statement.pipelines().get(0);
+        return text.substring(first.start(), first.getEnd());
+    }
+
+    /** Lets the shell continue after a false predicate or a lookup without a result, with that status in {@code $?}. */
+    private void keepFalseStatus(Statement statement) {
+        Pipeline pipeline = statement.getLastPipeline();
+        if (statement.pipelines().size() > 1
+                || statement.isBackground()
+                || pipeline.negated()
+                || pipeline.commands().stream().anyMatch(functions::needsErrexit)) {
+            return;
+        }
+        findFalseStatuses(pipeline.getLastCommand(), /* isLast= */ true)
+                .ifPresent(statuses -> wrapRange(
+                        pipeline.start(),
+                        pipeline.getEnd(),
+                        "",
+                        " || mergeq_keep_status '" + statuses + "' \"${PIPESTATUS[@]}\" && :"));
+    }
+
+    /** Returns the statuses of {@code command} that mean "false" or "absent". {@code isLast} says that it ends its pipeline. */
+    private Optional<String> findFalseStatuses(Command command, boolean isLast) {
+        if (command.isSilentLookup(text)) {
+            return Optional.of("1 2 128");
+        }
+        return isLast && command.isPredicate() ? Optional.of("1") : Optional.empty();
     }
 
     private void editStatement(Statement statement, Context context) {
@@ -158,11 +203,15 @@ final class ScriptEditor {
         pipeline.commands().forEach(command -> editCommand(command, context));
         for (Command command : pipeline.commands()) {
             boolean isLast = command.start() == last.start();
+            if (context.allowsFalse && !pipeline.negated()) {
+                // xargs(1) and find(1) have one status for a grep without a match and for one with an error.
+                command.findStartedGrep()
+                        .ifPresent(grep ->
+                                wrapRange(grep.start(), grep.start(), "/bin/sh -c '\"$@\" || [ $? = 1 ]' sh ", ""));
+            }
             boolean allowsAbsence = pipeline.negated() ? !isLast && !context.isCondition : context.allowsFalse;
-            if (allowsAbsence && command.isSilentLookup(text)) {
-                acceptStatus(command, "1 2 128");
-            } else if (allowsAbsence && isLast && command.isPredicate()) {
-                acceptStatus(command, "1");
+            if (allowsAbsence) {
+                findFalseStatuses(command, isLast).ifPresent(statuses -> acceptStatus(command, statuses));
             }
         }
         boolean isSearch = context.isCondition && pipeline.searchesCommandOutput();
@@ -196,7 +245,16 @@ final class ScriptEditor {
             int nameStart = command.words().get(0).start();
             wrapRange(nameStart, nameStart, "mergeq_", "");
         } else if (command.hasName(".", "source") && !arguments.isEmpty()) {
-            searchWorkingDirectory(command.words().get(command.words().size() - arguments.size()));
+            Word file = command.words().get(command.words().size() - arguments.size());
+            searchWorkingDirectory(file);
+            // POSIX mode refuses a function such as run-tests, but only it ends the shell after an arithmetic error.
+            String source = text.substring(file.start(), file.getEnd());
+            String operand = REPEATABLE_WORD.matcher(source).matches() ? source : "";
+            wrapRange(
+                    command.start(),
+                    command.end(),
+                    "{ mergeq_start_source " + operand + " && :; ",
+                    "; mergeq_end_source; }");
         } else if (command.kind() == Command.Kind.FUNCTION_DEFINITION
                 && !Functions.getName(command).matches("\\w+")) {
             wrapRange(command.start(), command.end(), "{ set +o posix; ", "; set -o posix; }");

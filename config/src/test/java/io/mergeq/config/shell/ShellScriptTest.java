@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -334,6 +337,8 @@ class ShellScriptTest {
             ! grep TODO missing file | head @ end the pipeline with 'grep'
             make test | grep -q FAIL && exit 1 @ write the output to a file
             for i in 1 2; do make test && break; done @ if COMMAND; then break; fi
+            make a || { make b && exit 1; make c; } @ if COMMAND; then exit; fi
+            make a || (make b && exit 0) @ if COMMAND; then exit; fi
             { make a; make b; } || exit 1 @ join its commands with '&&'
             f() { make a; make b; }; f || exit 1 @ join its commands with '&&'
             for t in a b; do sh $t | tail; done || exit 1 @ before '||'
@@ -457,6 +462,54 @@ class ShellScriptTest {
                         .start()
                         .waitFor())
                 .isEqualTo(expectedStatus);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '~', textBlock = """
+            true || (echo stale && exit 1); true @ true
+            false || (echo stale && exit 1); true @ false
+            false || (cat absent && exit 1); true @ false
+            true || { git diff && exit 1; }; true @ true
+            false || { cat absent && exit 1; }; true @ false
+            if true; then echo skipped && exit 0; fi; false @ true
+            . ./functions.sh; run-tests @ true
+            source functions.sh; run-tests; run-lint @ true
+            . ./outer.sh; run-tests @ true
+            . <(cat functions.sh); run-tests @ true
+            . ./functions.sh && run-tests false; true @ false
+            . ./functions.sh; echo $((1/0)); true @ false
+            . ./arithmetic.sh; true @ false
+            test -z "$(ls | xargs grep -l FIXME)" @ true
+            test -z "$(ls | xargs -r -n 1 grep -l FIXME | sort)" @ true
+            test -z "$(ls | xargs -I {} grep -l FIXME {})" @ true
+            test -z "$(find . -type f -exec grep -l FIXME {} +)" @ true
+            test -z "$(find . -type f -exec grep -q FIXME {} ';' -print)" @ true
+            test -z "$(ls | xargs grep -l run-tests)" @ false
+            test -z "$(ls | xargs grep -l '[')" @ false
+            test -z "$(ls absent | xargs grep -l FIXME)" @ false
+            end=';'; test -z "$(find . -type f ! -exec grep -q FIXME {} $end -print)" @ false
+            test "$(grep -q FIXME outer.sh; echo $?)" = 0 @ false
+            test "$(grep -q FIXME outer.sh; echo $?)" = 1 @ true
+            test "$(grep -q source outer.sh; echo $?)" = 0 @ true
+            test "$(ls | grep -q FIXME; status=$?; echo $status)" = 1 @ true
+            test "$([[ -f absent ]]; echo "${?}")" = 1 @ true
+            test "$([ -f absent ] && true; echo $?)" = 1 @ true
+            test "$(ls absent 2>/dev/null; echo $?)" = 2 @ true
+            test "$(set +e; grep -q FIXME absent; echo $?)" = 2 @ true
+            test "$(grep -q FIXME absent; echo $?)" != 0 @ false
+            test "$(false | grep -q FIXME; echo $?)" != 0 @ false
+            test "$({ grep -q FIXME outer.sh; }; echo $?)" = 0 @ false
+            test "$(grep -q FIXME outer.sh; echo "${PIPESTATUS[0]}")" = 0 @ false
+            test "$(ls | xargs grep -q FIXME; echo $?)" = 0 @ false
+            test -z "$(grep -q FIXME outer.sh; if [ $? != 0 ]; then echo missing; fi)" @ false
+            test -z "$(grep FIXME outer.sh; true || echo $?)" @ true
+            """)
+    void runsCommonIdiom(String command, boolean expectedToPass, @TempDir Path directory) throws Exception {
+        Files.writeString(directory.resolve("functions.sh"), "run-tests() { ${1-true}; }\nfunction run-lint { :; }\n");
+        Files.writeString(directory.resolve("outer.sh"), "source functions.sh\n");
+        Files.writeString(directory.resolve("arithmetic.sh"), "echo $((1/0))\ntrue\n");
+
+        assertThat(runCommand("cd " + directory + "\n" + command) == 0).isEqualTo(expectedToPass);
     }
 
     @Test

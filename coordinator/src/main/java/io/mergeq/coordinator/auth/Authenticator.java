@@ -4,9 +4,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.codehost.signin.OAuthClient;
+import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Credentials;
+import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.Token;
 import io.mergeq.config.TokenHash;
 import io.mergeq.config.User;
@@ -14,8 +16,11 @@ import io.mergeq.coordinator.auth.SessionCipher.Session;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks bearer tokens, which are permanent or belong to a session, and issues sessions. It is thread-safe. */
@@ -36,20 +41,26 @@ public final class Authenticator {
     private final List<SessionCipher> acceptedCiphers;
     private final InstantSource clock;
     private final CodeHostSessions hostSessions;
+    private final Optional<String> ownUrl;
     private final Semaphore waitPermits = new Semaphore(MAX_WAITING_SESSION_COUNT);
 
     public Authenticator(Credentials credentials, SessionRevocations revocations, InstantSource clock) {
-        this(credentials, revocations, clock, "", CodeHostSessions.NONE);
+        this(credentials, revocations, clock, "", CodeHostSessions.NONE, Optional.empty());
     }
 
     /** A backup lacks later sign-outs, so a restored cluster accepts no session of its predecessor. */
-    public Authenticator(CoordinatorConfig config, SessionRevocations revocations, InstantSource clock) {
+    public Authenticator(
+            CoordinatorConfig config,
+            SessionRevocations revocations,
+            InstantSource clock,
+            Supplier<Map<String, CodeHostConfig>> codeHosts) {
         this(
                 config.credentials(),
                 revocations,
                 clock,
                 config.isRestored() ? config.clusterId() : "",
-                CodeHostSessions.create(config));
+                CodeHostSessions.create(config, codeHosts),
+                config.repository().map(RepositoryConfig::url));
     }
 
     private Authenticator(
@@ -57,7 +68,9 @@ public final class Authenticator {
             SessionRevocations revocations,
             InstantSource clock,
             String sessionScope,
-            CodeHostSessions hostSessions) {
+            CodeHostSessions hostSessions,
+            Optional<String> ownUrl) {
+        this.ownUrl = ownUrl;
         this.hostSessions = hostSessions;
         this.revocations = revocations;
         this.credentials = credentials;
@@ -72,7 +85,7 @@ public final class Authenticator {
      * Returns the user of {@code token}, or throws {@link ErrorCode#UNAUTHENTICATED}. For a session, it throws
      * {@link ErrorCode#UNAVAILABLE} unless a majority of the coordinators confirms that its user has not signed out.
      */
-    public Identity authenticateToken(String token) {
+    public Caller authenticateToken(String token) {
         identifyToken(token);
         if (isSessionToken(token) && !awaitRevocations(REVOCATION_TIMEOUT)) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "no quorum of coordinators answered to verify the session");
@@ -81,7 +94,7 @@ public final class Authenticator {
     }
 
     /** Like {@link #authenticateToken}, for a request that helps to diagnose the loss of the quorum and so cannot need one. */
-    public Identity authenticateWithoutQuorum(String token) {
+    public Caller authenticateWithoutQuorum(String token) {
         identifyToken(token);
         if (isSessionToken(token)) {
             awaitRevocations(DIAGNOSTIC_REVOCATION_TIMEOUT);
@@ -112,7 +125,7 @@ public final class Authenticator {
 
     /** Returns the token of a session for the user of {@code token}. A session yields itself, so it cannot be prolonged. */
     public String exchangeToken(String token) {
-        Identity identity = identifyToken(token);
+        Identity identity = identifyToken(token).identity();
         return isSessionToken(token)
                 ? token
                 : cipher.encryptSession(new Session(
@@ -150,7 +163,7 @@ public final class Authenticator {
         }
     }
 
-    private Identity identifyToken(String token) {
+    private Caller identifyToken(String token) {
         if (!isSessionToken(token)) {
             return identifyUser(new Token(token).computeHash());
         }
@@ -161,7 +174,11 @@ public final class Authenticator {
         if (session.grant() != null) {
             return hostSessions.identifyUser(session.grant());
         }
-        return session.tokenHash() == null ? session.identity() : identifyUser(new TokenHash(session.tokenHash()));
+        return session.tokenHash() == null
+                ? new Caller(
+                        session.identity(),
+                        RepositoryRights.forOwnRepository(session.identity().role()))
+                : identifyUser(new TokenHash(session.tokenHash()));
     }
 
     private Session decryptSession(String token) {
@@ -174,18 +191,19 @@ public final class Authenticator {
                         "the session has expired or belongs to another cluster; sign in again"));
     }
 
-    private Identity identifyUser(TokenHash tokenHash) {
+    private Caller identifyUser(TokenHash tokenHash) {
         User user;
         try {
             user = credentials.users().getUsersByTokenHash().get(tokenHash);
         } catch (ConfigException e) {
             throw new ApiException(
-                    ErrorCode.UNAVAILABLE, "this coordinator cannot read its users file; its log names the cause");
+                    ErrorCode.UNAVAILABLE,
+                    "this coordinator's users file is unreadable or invalid; its log names the cause, and a repair needs no restart");
         }
         if (user == null) {
             throw new ApiException(ErrorCode.UNAUTHENTICATED, "the token belongs to no user of this cluster");
         }
-        return new Identity(user.name(), user.role());
+        return new Caller(new Identity(user.name(), user.role()), new FileUserRights(user, ownUrl));
     }
 
     private static boolean isSessionToken(String token) {

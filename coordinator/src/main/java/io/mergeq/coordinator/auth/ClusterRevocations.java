@@ -1,10 +1,7 @@
 package io.mergeq.coordinator.auth;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import io.mergeq.api.ApiException;
-import io.mergeq.api.ErrorCode;
 import io.mergeq.protocol.auth.RevocationProto.ExchangeRequest;
 import io.mergeq.protocol.auth.RevocationProto.Revocations;
 import io.mergeq.protocol.auth.RevocationServiceGrpc;
@@ -23,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replicates revocations outside the log, as rules versions below 4 require. They are a grow-only set: a write goes to a majority of the coordinators, and so does a read. Requests
- * share a read for {@link #READ_LEASE}, and a write returns only after every earlier lease has ended.
+ * Replicates revocations outside the log: those of release 0.4, and copies of committed ones. They are a grow-only set that is read
+ * from a majority of the coordinators. Requests share a read for {@link #READ_LEASE}.
  */
 final class ClusterRevocations extends RevocationServiceGrpc.RevocationServiceImplBase {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterRevocations.class);
@@ -55,19 +52,6 @@ final class ClusterRevocations extends RevocationServiceGrpc.RevocationServiceIm
         transport.addPeerService(revocations);
 
         return revocations;
-    }
-
-    boolean tryRevokeSession(String sessionId, long expiresAtMs) {
-        if (file.getEntries().size() >= MAX_REVOCATION_COUNT) {
-            throw new ApiException(
-                    ErrorCode.OVERLOADED, MAX_REVOCATION_COUNT + " signed-out sessions have not expired yet");
-        }
-        Map<String, Long> additions = Map.of(sessionId, expiresAtMs);
-        if (!tryStore(additions) || !exchangeWithMajority(additions).join()) {
-            return false;
-        }
-        Uninterruptibles.sleepUninterruptibly(READ_LEASE);
-        return true;
     }
 
     /** Stores a committed revocation where possible, for a coordinator that restarts and cannot replay its log without a quorum. */
@@ -128,14 +112,8 @@ final class ClusterRevocations extends RevocationServiceGrpc.RevocationServiceIm
                             }
                         }
 
-                        /** A coordinator of release 0.3 has no revocations to report. */
                         @Override
-                        public void onError(Throwable error) {
-                            if (additions.isEmpty()
-                                    && Status.fromThrowable(error).getCode() == Status.Code.UNIMPLEMENTED) {
-                                countAnswer();
-                            }
-                        }
+                        public void onError(Throwable error) {}
 
                         @Override
                         public void onCompleted() {}

@@ -2,8 +2,6 @@ package io.mergeq.coordinator.auth;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.loop.PeriodicTask;
 import io.mergeq.replication.NodeTransport;
@@ -23,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Commits sign-outs to the replicated log, so that they survive whatever the queue survives. Before rules version 4 they are in
+ * Commits sign-outs to the replicated log, so that they survive whatever the queue survives. Release 0.4 stored them in
  * the {@link ClusterRevocations}, which each process consults until it has committed their entries.
  */
 public final class LoggedRevocations implements SessionRevocations, AutoCloseable {
@@ -58,14 +56,8 @@ public final class LoggedRevocations implements SessionRevocations, AutoCloseabl
     @Override
     public boolean tryRevokeSession(String sessionId, long expiresAtMs) {
         try {
-            if (!acceptsCommand() && !legacy.tryRevokeSession(sessionId, expiresAtMs)) {
-                return false;
-            }
-            // If the version has risen meanwhile, the imports may have missed the entry.
-            if (acceptsCommand()) {
-                commitRevocations(Set.of(sessionId));
-                legacy.copyRevocation(sessionId, expiresAtMs);
-            }
+            commitRevocations(Set.of(sessionId));
+            legacy.copyRevocation(sessionId, expiresAtMs);
             return true;
         } catch (CompletionException e) {
             return false;
@@ -93,11 +85,11 @@ public final class LoggedRevocations implements SessionRevocations, AutoCloseabl
         importThread.shutdownNow();
     }
 
-    /** Before rules version 4, this only repairs the copy of a coordinator that is new, was down or lost its disk. */
+    /** Until the node is ready, this only repairs the copy of a coordinator that is new, was down or lost its disk. */
     private void importLegacyEntries() {
         try {
-            boolean accepted = service.getNodeStatus().ready() && acceptsCommand();
-            if (legacy.readMajority().get(IMPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS) && accepted) {
+            boolean isReady = service.getNodeStatus().ready();
+            if (legacy.readMajority().get(IMPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS) && isReady) {
                 commitRevocations(legacy.getSessionIds());
                 imported = true;
                 importThread.shutdown();
@@ -107,10 +99,6 @@ public final class LoggedRevocations implements SessionRevocations, AutoCloseabl
         } catch (ExecutionException | TimeoutException | RuntimeException e) {
             LOGGER.debug("Cannot import the signed-out sessions; retrying in {} ms", IMPORT_INTERVAL_MS, e);
         }
-    }
-
-    private boolean acceptsCommand() {
-        return service.readState(QueueView::getRulesVersion).join() >= RulesVersion.V4;
     }
 
     private void commitRevocations(Set<String> sessionIds) {

@@ -43,7 +43,8 @@ public final class BackupWriter {
                             snapshot.getTimeMs(),
                             snapshot.getPendingChangeCount(),
                             snapshot.getFinalChangeCount(),
-                            fileNames),
+                            fileNames,
+                            BackupMetadata.computeRepositoryKey(config)),
                     directory.path(),
                     outputOpener.openOutput());
         } finally {

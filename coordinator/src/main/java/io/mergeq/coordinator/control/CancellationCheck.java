@@ -1,12 +1,13 @@
 package io.mergeq.coordinator.control;
 
 import io.mergeq.coordinator.ServiceUnavailableException;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.state.ClusterView;
+import io.mergeq.core.state.QueueView;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * After a restore or a recovery, a pending change may have landed in the lost entries, or a surviving cluster may still land it. It
@@ -15,17 +16,18 @@ import java.util.stream.Stream;
 final class CancellationCheck {
     private CancellationCheck() {}
 
-    static List<ChangeId> listCancelledIds(List<Command> commands) {
-        return commands.stream().flatMap(CancellationCheck::streamCancelledIds).toList();
+    static List<Command> listCancellations(List<Command> commands) {
+        return commands.stream()
+                .filter(command -> findCancelledId(command) != null)
+                .toList();
     }
 
-    /** Throws a {@link ServiceUnavailableException} if one of {@code ids} may have landed, or can land, before {@code epoch}. */
-    static void checkCancellations(List<ChangeId> ids, QueueView queue, long epoch) {
-        if (queue.getRulesVersion() < RulesVersion.V4 || queue.getControls().fenceEpoch() == epoch) {
-            return;
-        }
-        for (ChangeId id : ids) {
-            if (queue.findUndecidedChange(id) != null) {
+    /** Throws a {@link ServiceUnavailableException} if a change of {@code cancellations} may have landed, or can land, before {@code epoch}. */
+    static void checkCancellations(List<Command> cancellations, ClusterView cluster, long epoch) {
+        for (Command command : cancellations) {
+            ChangeId id = Objects.requireNonNull(findCancelledId(command));
+            QueueView queue = cluster.findQueueOf(id);
+            if (queue != null && queue.getControls().fenceEpoch() != epoch) {
                 String remoteError = queue.getMainline().getRemoteError();
                 throw new ServiceUnavailableException(
                         ServiceUnavailableException.Reason.UNAVAILABLE,
@@ -36,12 +38,12 @@ final class CancellationCheck {
         }
     }
 
-    private static Stream<ChangeId> streamCancelledIds(Command command) {
-        if (command instanceof Command.CancelChange cancellation) {
-            return Stream.of(cancellation.change());
+    private static @Nullable ChangeId findCancelledId(Command command) {
+        if (Command.InQueue.removeAddress(command) instanceof Command.CancelChange cancellation) {
+            return cancellation.change();
         }
-        return command instanceof Command.SubmitBranch submit
-                ? Stream.ofNullable(submit.branch().supersedes())
-                : Stream.empty();
+        return Command.InQueue.removeAddress(command) instanceof Command.SubmitBranch submit
+                ? submit.branch().supersedes()
+                : null;
     }
 }

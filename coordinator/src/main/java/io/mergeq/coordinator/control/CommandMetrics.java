@@ -1,8 +1,8 @@
 package io.mergeq.coordinator.control;
 
 import com.google.common.base.CaseFormat;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.event.Transition;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -45,7 +45,8 @@ final class CommandMetrics implements MeterBinder {
             public void accept(Transition transition) {
                 observer.accept(transition);
                 TimerKey key = new TimerKey(
-                        remainingCommands.next().getClass(), transition.events().size() > MAX_ORDINARY_EVENT_COUNT);
+                        Command.InQueue.removeAddress(remainingCommands.next()).getClass(),
+                        transition.events().size() > MAX_ORDINARY_EVENT_COUNT);
                 sample.stop(timers.computeIfAbsent(key, unused -> createTimer(registry, key)));
                 sample = Timer.start(registry);
             }

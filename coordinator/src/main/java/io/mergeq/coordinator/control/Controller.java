@@ -1,19 +1,21 @@
 package io.mergeq.coordinator.control;
 
+import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.ControlSettings;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.coordinator.clock.ClockSynchronizer;
 import io.mergeq.coordinator.lease.BuildDispatcher;
+import io.mergeq.coordinator.lease.RunInputs;
 import io.mergeq.coordinator.lease.WorkerGateway;
 import io.mergeq.coordinator.routing.CommandBatcher;
 import io.mergeq.coordinator.routing.LeaderRouter;
 import io.mergeq.coordinator.routing.LeaderService;
 import io.mergeq.coordinator.routing.PeerService;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.peer.RenewalResult;
 import io.mergeq.protocol.storage.EncodedCommand;
@@ -32,6 +34,7 @@ public final class Controller {
     private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
 
     private static final long FOLLOWER_SYNCHRONIZATION_MS = 10_000;
+    private static final long UPGRADE_WARNING_INTERVAL_MS = 10_000;
 
     private final ControlSettings settings;
     private final EventLoop loop;
@@ -47,22 +50,33 @@ public final class Controller {
     private @Nullable ClockSynchronizer clockSynchronizer;
     private @Nullable LeaderTerm leaderTerm;
 
+    /** Creates the controller of a cluster without repositories. */
     public Controller(
             ControlSettings settings,
             EventLoop loop,
             ReplicatedLog<Proposal> log,
             QueueReplica replica,
             Function<String, PeerService> peersById) {
+        this(settings, loop, log, replica, peersById, repository -> Optional.empty());
+    }
+
+    public Controller(
+            ControlSettings settings,
+            EventLoop loop,
+            ReplicatedLog<Proposal> log,
+            QueueReplica replica,
+            Function<String, PeerService> peersById,
+            Function<String, Optional<RepositoryConfig>> repositoryConfigs) {
         this.settings = settings;
         this.loop = loop;
         this.log = log;
         this.replica = replica;
         this.peersById = peersById;
-        this.eventWaiters = new EventWaiters(loop, replica.getStore().getHistory());
+        this.eventWaiters = new EventWaiters(loop, replica.getStore().getHistory(), replica.getEventSequences());
         LeaderService leader =
                 new LeaderRouter(loop, log, id -> id.equals(settings.nodeId()) ? peerService : peersById.apply(id));
         CommandBatcher commands = new CommandBatcher(loop, replica::getRulesVersion, leader::executeCommands);
-        this.dispatcher = new BuildDispatcher(loop, replica.getStore(), commands);
+        this.dispatcher = new BuildDispatcher(loop, replica.getStore(), commands, repositoryConfigs);
         this.queueService = new ReplicatedQueueService(
                 loop,
                 log,
@@ -72,8 +86,8 @@ public final class Controller {
                 new PlanningDelayMonitor(loop, leader::readPlanningDelayMs),
                 settings.usesFence());
         this.workerGateway = new WorkerGateway(loop, log, leader, commands, dispatcher, settings.leaseMs());
-        this.divergenceDetector =
-                new DivergenceDetector(loop, settings.nodeId(), replica, queueService, log::getMembership, peersById);
+        this.divergenceDetector = new DivergenceDetector(
+                loop, settings.nodeId(), replica.getVerification(), queueService, log::getMembership, peersById);
     }
 
     /** Starts reacting to the replica. Any thread may call it. */
@@ -83,13 +97,18 @@ public final class Controller {
                 replica.awaitReadySequence(),
                 sequence -> {
                     synchronizeFollowerClock();
-                    divergenceDetector.observeEndOfReplay();
+                    divergenceDetector.startVerification();
+                    scheduleUpgradeWarning();
                 },
                 error -> {});
     }
 
     public QueueService getQueueService() {
         return queueService;
+    }
+
+    public RunInputs getRunInputs() {
+        return dispatcher.getRunInputs();
     }
 
     public WorkerGateway getWorkerGateway() {
@@ -120,6 +139,15 @@ public final class Controller {
             synchronizer.start();
             loop.scheduleTask(FOLLOWER_SYNCHRONIZATION_MS, synchronizer::stop);
         }
+    }
+
+    private void scheduleUpgradeWarning() {
+        loop.scheduleTask(
+                UPGRADE_WARNING_INTERVAL_MS,
+                () -> CommandBatcher.findUpgradeError(replica.getRulesVersion()).ifPresent(error -> {
+                    LOGGER.warn("Not ready: {}", error.getMessage());
+                    scheduleUpgradeWarning();
+                }));
     }
 
     private void startTerm(long term) {

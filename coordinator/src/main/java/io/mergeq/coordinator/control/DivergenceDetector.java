@@ -3,8 +3,6 @@ package io.mergeq.coordinator.control;
 import com.google.common.collect.Sets;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.routing.PeerService;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.command.Command;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.replication.Membership;
 import java.util.HashMap;
@@ -33,7 +31,7 @@ final class DivergenceDetector {
 
     private final EventLoop loop;
     private final String nodeId;
-    private final QueueReplica replica;
+
     private final StateVerification verification;
     private final QueueService service;
     private final Supplier<Membership> membership;
@@ -45,28 +43,19 @@ final class DivergenceDetector {
     DivergenceDetector(
             EventLoop loop,
             String nodeId,
-            QueueReplica replica,
+            StateVerification verification,
             QueueService service,
             Supplier<Membership> membership,
             Function<String, PeerService> peersById) {
         this.loop = loop;
         this.nodeId = nodeId;
-        this.replica = replica;
-        this.verification = replica.getVerification();
+        this.verification = verification;
         this.service = service;
         this.membership = membership;
         this.peersById = peersById;
     }
 
-    void observeEndOfReplay() {
-        if (verification.isVerified() && replica.getRulesVersion() < RulesVersion.V4) {
-            loop.scheduleTask(REQUEST_INTERVAL_MS, this::requestIntervalDigest);
-            loop.scheduleTask(REQUEST_INTERVAL_MS + StateDigests.INTERVAL_MS, this::requestIntervalDigest);
-        }
-        startVerification();
-    }
-
-    /** Requests digests until the state is verified. Their entries also reach the next interval, for a peer of an older release. */
+    /** Requests digests until the state is verified. */
     void startVerification() {
         if (!requesting) {
             requestDigest();
@@ -96,17 +85,6 @@ final class DivergenceDetector {
     private void scheduleRequest(long delayMs) {
         requestTimer.cancel();
         requestTimer = loop.scheduleTask(delayMs, this::requestDigest);
-    }
-
-    /** Only an entry has a digest, so an idle queue would have no comparison. */
-    private void requestIntervalDigest() {
-        if (StateDigests.isDigestDue(
-                replica.getStore().getView().getTimeMs(), replica.getClock().getNowMs())) {
-            loop.handleCompletion(
-                    service.executeCommand(new Command.AdvanceTime()),
-                    rejection -> {},
-                    error -> LOGGER.debug("Cannot commit an entry for a digest", error));
-        }
     }
 
     /** Repeats the comparison, because a peer may not have applied the entry yet. */

@@ -1,15 +1,19 @@
 package io.mergeq.coordinator.control;
 
 import io.mergeq.core.command.Command;
-import io.mergeq.core.command.Control;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.ClusterLedger;
+import io.mergeq.core.state.ClusterView;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.Run;
+import io.mergeq.core.state.SlotLedger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,41 +24,58 @@ public final class EpochCommands {
     private EpochCommands() {}
 
     /** Returns the longest lease that a worker of the previous epoch is assumed to hold. */
-    public static long computeLeaseMs(SlotLedger ledger, long configuredLeaseMs) {
+    public static long computeLeaseMs(ClusterLedger ledger, long configuredLeaseMs) {
         return ledger.getSessions().stream().mapToLong(WorkerSession::leaseMs).reduce(configuredLeaseMs, Math::max);
     }
 
     /**
      * Blocks funding first, because the state machine funds checks itself. Cancels the builds before it closes their sessions,
-     * because a lost build can count against its change. {@code pause} precedes both, because a finished build can land a change.
+     * because a lost build can count against its change. {@code pauses} precede both, because a finished build can land a change.
      */
     public static List<Command> createCommands(
             long epoch,
             @Nullable Long committedUntilMs,
-            Control.@Nullable PauseLanding pause,
-            SlotLedger ledger,
+            List<Command> pauses,
+            ClusterView cluster,
             long configuredLeaseMs) {
         List<Command> commands = new ArrayList<>();
-        commands.add(new Command.StartEpoch(epoch, computeLeaseMs(ledger, configuredLeaseMs), committedUntilMs));
-        if (pause != null) {
-            commands.add(pause);
+        commands.add(new Command.StartEpoch(
+                epoch, computeLeaseMs(cluster.getLedger(), configuredLeaseMs), committedUntilMs));
+        commands.addAll(pauses);
+        for (QueueView queue : cluster.getQueues()) {
+            createCancellations(queue.getLedger())
+                    .forEach(command -> commands.add(Command.InQueue.addressCommand(queue.getName(), command)));
         }
-        List<Build> slotHolders = new ArrayList<>(ledger.getJobRuns());
+        cluster.getLedger().getSessions().stream()
+                .filter(session -> !session.id().equals(SessionId.PREVIOUS_EPOCH))
+                .forEach(session -> commands.add(new Command.CloseSession(session.id())));
+        return commands;
+    }
+
+    /** Returns {@code command} for each queue of {@code cluster} that {@code filter} accepts. */
+    public static List<Command> addressQueues(ClusterView cluster, Predicate<QueueView> filter, Command command) {
+        return cluster.getQueues().stream()
+                .filter(filter)
+                .map(queue -> Command.InQueue.addressCommand(queue.getName(), command))
+                .toList();
+    }
+
+    private static List<Command> createCancellations(SlotLedger ledger) {
+        List<Command> commands = new ArrayList<>();
         for (Build build : ledger.getChargedBuilds()) {
             if (build.hasJobs()) {
                 commands.add(new Command.PreemptBuild(build.getId()));
-            } else {
-                slotHolders.add(build);
             }
         }
-        for (Build build : slotHolders) {
-            commands.add(new Command.PreemptBuild(build.getId()));
-            commands.add(new Command.FinishBuild(
-                    build.getId(), build.getSpec().session(), BuildReport.of(BuildResult.CANCELLED)));
+        for (Run run : ledger.getRuns()) {
+            commands.add(new Command.PreemptBuild(run.getId()));
+            // No lease stops a run on the team's CI, so it keeps its slot until its end is confirmed.
+            if (run.getSpec().hasSession()) {
+                commands.add(new Command.FinishBuild(
+                        run.getId(), run.getSpec().session(), BuildReport.of(BuildResult.CANCELLED)));
+            }
         }
-        ledger.getSessions().stream()
-                .filter(session -> !session.id().equals(SessionId.PREVIOUS_EPOCH))
-                .forEach(session -> commands.add(new Command.CloseSession(session.id())));
+
         return commands;
     }
 }

@@ -9,18 +9,22 @@ import io.mergeq.coordinator.lease.LeaseManager;
 import io.mergeq.coordinator.planning.PlannerReplica;
 import io.mergeq.coordinator.routing.CommandBatcher;
 import io.mergeq.coordinator.routing.PeerService;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.legacy.CommandVersions;
+import io.mergeq.core.model.QueueMode;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.state.ClusterView;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.peer.RenewalResult;
 import io.mergeq.protocol.storage.CommandBatchCodec;
 import io.mergeq.protocol.storage.EncodedCommand;
 import io.mergeq.replication.ReplicatedLog;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +51,7 @@ final class LeaderTerm {
     private final QueueTimer timer;
     private final RulesUpgrader rulesUpgrader;
     private Runnable planningStopper = () -> {};
-    private boolean queueInitialized;
+    private boolean initializationProposed;
     private boolean epochProposed;
     private boolean stopped;
 
@@ -76,13 +80,23 @@ final class LeaderTerm {
                 queue.getLedger(),
                 () -> log.confirmLeadership(term),
                 session -> replica.getSuspicionTimers().getSuspectedDurationMs(session, term),
-                replica::getRulesVersion,
                 commands);
     }
 
+    /** Proposes nothing else until the rules version is writable, which a new cluster's is not. */
     void start() {
-        handleTick();
-        planningStopper = planner.startPlanning(clock, this::executeRound);
+        if (stopped) {
+            return;
+        }
+        if (isWritable()) {
+            handleTick();
+            planningStopper = planner.startPlanning(clock, this::executeRound);
+        } else {
+            loop.handleCompletion(
+                    rulesUpgrader.readCommonVersion().thenComposeAsync(this::appendUpgrade, loop),
+                    rejections -> start(),
+                    error -> loop.scheduleTask(LeaseManager.TICK_MS, this::start));
+        }
     }
 
     void stop() {
@@ -131,6 +145,7 @@ final class LeaderTerm {
             throw new ServiceUnavailableException(
                     ServiceUnavailableException.Reason.UNAVAILABLE, "term " + term + " has ended");
         }
+        requireWritableVersion(queue.getRulesVersion());
         return isEpochDue() ? refuseBeforeEpoch() : leases.grantLeases(sessions);
     }
 
@@ -141,7 +156,7 @@ final class LeaderTerm {
     /** Returns whether entries may have been lost. Until the new epoch commits, the ledger does not describe the workers. */
     private boolean isEpochDue() {
         long epoch = log.getEpoch();
-        return epoch != 0 && epoch != queue.getControls().epoch();
+        return epoch != 0 && epoch != queue.getCluster().getEpoch();
     }
 
     private static <T> CompletableFuture<T> refuseBeforeEpoch() {
@@ -149,22 +164,85 @@ final class LeaderTerm {
                 ServiceUnavailableException.Reason.UNAVAILABLE, "the leader is completing a recovery"));
     }
 
+    private boolean isWritable() {
+        return queue.getRulesVersion() >= RulesVersion.MIN_WRITABLE;
+    }
+
+    private static void requireWritableVersion(int rulesVersion) {
+        CommandBatcher.findUpgradeError(rulesVersion).ifPresent(error -> {
+            throw error;
+        });
+    }
+
+    /** Other commands are accepted once this entry is applied, so it also initializes a new cluster. */
+    private CompletableFuture<List<Optional<Rejection>>> appendUpgrade(int rulesVersion) {
+        requireWritableVersion(rulesVersion);
+        List<Command> upgrade = new ArrayList<>(
+                isEpochDue()
+                        ? createEpochCommands(rulesVersion)
+                        : List.of(new Command.RaiseRulesVersion(rulesVersion)));
+        upgrade.addAll(listDueInitializations(rulesVersion));
+        return appendEntry(EncodedCommand.encodeCommands(upgrade));
+    }
+
+    /** A new cluster starts at an earlier rules version if one of its coordinators is late, so the group size can become due later. */
+    private List<Command> listDueInitializations(int rulesVersion) {
+        List<Command> initializations = new ArrayList<>();
+        if (!queue.getCluster().isInitialized()) {
+            initializations.add(new Command.InitializeQueue(settings.initialBudget()));
+        }
+        if (rulesVersion >= RulesVersion.V5 && settings.initialMaxGroupSize() > 1 && !queue.hasStoredSettings()) {
+            initializations.add(new Command.InitializeGroupSize(settings.initialMaxGroupSize()));
+        }
+        return initializations;
+    }
+
+    private void proposeInitializations() {
+        List<Command> initializations = listDueInitializations(queue.getRulesVersion());
+        if (!initializationProposed && !initializations.isEmpty()) {
+            initializationProposed = true;
+            loop.handleCompletion(
+                    commands.executeCommands(EncodedCommand.encodeCommands(initializations)),
+                    // A rejected command would be rejected again.
+                    rejections -> initializationProposed = rejections.stream().anyMatch(Optional::isPresent),
+                    error -> initializationProposed = false);
+        }
+    }
+
     private void proposeEpoch() {
         if (!epochProposed) {
             epochProposed = true;
-            Optional<Long> lossTimeMs = log.findLossTimeMs(queue.getControls().epoch());
-            Long committedUntilMs = queue.getRulesVersion() >= RulesVersion.V4 ? lossTimeMs.orElse(null) : null;
-            Control.PauseLanding pause = lossTimeMs.isPresent() && queue.countPendingAndHeldChanges() > 0
-                    ? new Control.PauseLanding(
-                            "recovered without a majority; cancel again what was cancelled after the loss, then resume",
-                            "recover")
-                    : null;
             loop.handleCompletion(
-                    appendEntry(EncodedCommand.encodeCommands(EpochCommands.createCommands(
-                            log.getEpoch(), committedUntilMs, pause, queue.getLedger(), settings.leaseMs()))),
+                    appendEntry(EncodedCommand.encodeCommands(createEpochCommands(queue.getRulesVersion()))),
                     rejections -> epochProposed = false,
                     error -> epochProposed = false);
         }
+    }
+
+    /** Raises the version to {@code rulesVersion} only after the pause, because new rules evaluate every change and can land it. */
+    private List<Command> createEpochCommands(int rulesVersion) {
+        Optional<Long> lossTimeMs = log.findLossTimeMs(queue.getCluster().getEpoch());
+        ClusterView cluster = queue.getCluster();
+        List<Command> pauses = EpochCommands.addressQueues(
+                cluster,
+                other -> lossTimeMs.isPresent() && other.countPendingAndHeldChanges() > 0,
+                CommandVersions.widenPause(
+                        new Control.PauseLanding(
+                                "recovered without a majority; repeat the controls that were lost, then resume",
+                                Control.RequireConfirmation.RECOVERY_ACTOR),
+                        queue.getRulesVersion()));
+        List<Command> epochCommands = new ArrayList<>(EpochCommands.createCommands(
+                log.getEpoch(), lossTimeMs.orElse(null), pauses, cluster, settings.leaseMs()));
+        if (rulesVersion > queue.getRulesVersion()) {
+            epochCommands.add(new Command.RaiseRulesVersion(rulesVersion));
+        }
+        Control confirmation = new Control.RequireConfirmation(Control.RequireConfirmation.RECOVERY_ACTOR);
+        boolean isShadow = !settings.usesFence() && queue.getMainline().getMode() == QueueMode.GIT;
+        if (lossTimeMs.isPresent() && !isShadow && CommandVersions.findRejection(confirmation, rulesVersion) == null) {
+            epochCommands.addAll(EpochCommands.addressQueues(
+                    cluster, other -> !other.getSettings().isPattern(), confirmation));
+        }
+        return epochCommands;
     }
 
     private CompletableFuture<List<Optional<Rejection>>> appendEntry(List<EncodedCommand> batch) {
@@ -181,13 +259,7 @@ final class LeaderTerm {
             proposeEpoch();
         }
         rulesUpgrader.pollPeers();
-        if (!queueInitialized) {
-            queueInitialized = true;
-            loop.handleCompletion(
-                    commands.executeCommand(new Command.InitializeQueue(settings.initialBudget())),
-                    rejection -> {},
-                    error -> queueInitialized = false);
-        }
+        proposeInitializations();
         leases.handleTick();
         timer.handleTick();
         loop.scheduleTask(LeaseManager.TICK_MS, this::handleTick);

@@ -1,10 +1,10 @@
 package io.mergeq.coordinator.control;
 
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.Submission;
 import io.mergeq.protocol.storage.CommandBatch;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +83,13 @@ record OversizedStacks(boolean rejectsChildren, long maxHeapBytes) {
         ChangeSpec spec = submission.spec();
         return new Command.SubmitChange(new Submission(
                 new ChangeSpec(
-                        spec.id(), spec.author(), spec.title(), spec.targets(), spec.linesChanged(), ChangeId.MAINLINE),
+                        spec.id(),
+                        spec.author(),
+                        spec.title(),
+                        spec.targets(),
+                        spec.linesChanged(),
+                        ChangeId.MAINLINE,
+                        spec.priority()),
                 submission.payload(),
                 submission.submitter(),
                 submission.contentDigest()));

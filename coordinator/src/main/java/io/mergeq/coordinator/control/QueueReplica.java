@@ -5,8 +5,8 @@ import io.mergeq.coordinator.lease.SuspicionTimers;
 import io.mergeq.coordinator.planning.PlannerReplica;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.coordinator.storage.StoreFollower;
-import io.mergeq.core.Transition;
 import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.event.Transition;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.planner.Policy;
 import io.mergeq.protocol.storage.CommandBatch;
@@ -48,8 +48,9 @@ public final class QueueReplica {
     private final CompletableFuture<Long> readySequence = new CompletableFuture<>();
     private final OversizedStacks oversizedStacks = OversizedStacks.fromRuntime();
     private final StateDigests digests = new StateDigests();
-    private final StateVerification verification = new StateVerification();
+    private final StateVerification verification = new StateVerification(this::getRulesVersion);
     private final CommandMetrics commandMetrics = new CommandMetrics();
+    private final EventSequences eventSequences = new EventSequences();
     private Listener listener = new Listener() {};
     private @Nullable Long leaderTerm;
     private @Nullable ReadReplica readReplica;
@@ -106,6 +107,7 @@ public final class QueueReplica {
 
     public void loadSnapshot(Path directory) {
         store.loadSnapshot(directory);
+        eventSequences.recordSnapshot(store.getHistory().getLastEventSequence());
         clock.observeTime(store.getView().getTimeMs());
         suspicionTimers.restartTimers();
         followers.forEach(StoreFollower::copyStore);
@@ -114,7 +116,7 @@ public final class QueueReplica {
 
     /** Records that every entry from before this process started is applied. Only the first call has an effect. */
     public void finishReplay() {
-        verification.finishReplay(getRulesVersion());
+        verification.finishReplay();
         readySequence.complete(store.getHistory().getLastEventSequence());
     }
 
@@ -140,6 +142,10 @@ public final class QueueReplica {
 
     int getRulesVersion() {
         return store.getView().getRulesVersion();
+    }
+
+    EventSequences getEventSequences() {
+        return eventSequences;
     }
 
     StateDigests getDigests() {
@@ -184,7 +190,8 @@ public final class QueueReplica {
     }
 
     private void observeTransition(Transition transition) {
-        transition.events().forEach(event -> verification.observeEvent(event, store.getView()));
+
+        eventSequences.recordTransition(transition, store.getHistory().getLastEventSequence());
         transition.events().forEach(suspicionTimers::observeEvent);
         transition.events().forEach(listener::observeEvent);
     }

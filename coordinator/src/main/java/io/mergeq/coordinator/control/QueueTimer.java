@@ -2,14 +2,18 @@ package io.mergeq.coordinator.control;
 
 import io.mergeq.coordinator.routing.CommandExecutor;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.loop.EventLoop;
+import java.util.HashSet;
+import java.util.Set;
 
-/** On the leader, wakes the state machine when one of its timers is due and no other command has come. */
+/** On the leader, wakes a queue when one of its timers is due and no other command has come. */
 final class QueueTimer {
     private final EventLoop loop;
     private final QueueReplica replica;
     private final CommandExecutor commands;
-    private boolean commandInFlight;
+    private final Set<QueueName> queuesWithCommand = new HashSet<>();
 
     QueueTimer(EventLoop loop, QueueReplica replica, CommandExecutor commands) {
         this.loop = loop;
@@ -18,13 +22,17 @@ final class QueueTimer {
     }
 
     void handleTick() {
-        long dueAtMs = replica.getStore().getView().getAttribution().getNextTimerAtMs();
-        if (!commandInFlight && dueAtMs <= replica.getClock().getNowMs()) {
-            commandInFlight = true;
-            loop.handleCompletion(
-                    commands.executeCommand(new Command.AdvanceTime()),
-                    rejection -> commandInFlight = false,
-                    error -> commandInFlight = false);
+        long nowMs = replica.getClock().getNowMs();
+        for (QueueView queue : replica.getStore().getView().getCluster().getQueues()) {
+            QueueName name = queue.getName();
+            boolean isDue = queue.getAttribution().getNextTimerAtMs() <= nowMs
+                    || !queue.getControls().testQuarantines().listExpired(nowMs).isEmpty();
+            if (isDue && queuesWithCommand.add(name)) {
+                loop.handleCompletion(
+                        commands.executeCommand(Command.InQueue.addressCommand(name, new Command.AdvanceTime())),
+                        rejection -> queuesWithCommand.remove(name),
+                        error -> queuesWithCommand.remove(name));
+            }
         }
     }
 }

@@ -1,10 +1,12 @@
 package io.mergeq.coordinator.control;
 
+import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.QueueCopy;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.coordinator.storage.StoreFollower;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.queue.SubmissionView;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.SubmissionView;
 import io.mergeq.loop.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -17,7 +19,10 @@ record ReadReplica(EventLoop loop, QueueCopy copy, StoreFollower follower) {
         return new ReadReplica(loop, copy, new StoreFollower(loop, store, copy, transition -> {}, () -> {}));
     }
 
-    <T> CompletableFuture<T> readCopy(BiFunction<QueueView, SubmissionView, T> reader) {
-        return CompletableFuture.supplyAsync(() -> reader.apply(copy.getView(), copy.getSubmissionView()), loop);
+    <T> CompletableFuture<T> readCopy(QueueName queue, BiFunction<QueueView, SubmissionView, T> reader) {
+        return CompletableFuture.supplyAsync(
+                () -> reader.apply(
+                        QueueService.requireQueue(copy.getView().getCluster(), queue), copy.getSubmissionView(queue)),
+                loop);
     }
 }

@@ -9,11 +9,11 @@ import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.coordinator.routing.CommandBatcher;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.PreparedSnapshot;
-import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.SubmissionView;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.SubmissionView;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.planner.Planner;
 import io.mergeq.protocol.storage.EncodedCommand;
@@ -28,6 +28,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Admits requests from any thread, and moves them to the event loop under a timeout. */
 final class ReplicatedQueueService implements QueueService {
@@ -62,13 +63,13 @@ final class ReplicatedQueueService implements QueueService {
 
     @Override
     public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> group) {
-        List<ChangeId> cancelledIds =
-                usesFence && log.getEpoch() != 0 ? CancellationCheck.listCancelledIds(group) : List.of();
-        if (cancelledIds.isEmpty()) {
+        List<Command> cancellations =
+                usesFence && hasPredecessor() ? CancellationCheck.listCancellations(group) : List.of();
+        if (cancellations.isEmpty()) {
             return commitGroup(group);
         }
         return readState(queue -> {
-                    CancellationCheck.checkCancellations(cancelledIds, queue, log.getEpoch());
+                    CancellationCheck.checkCancellations(cancellations, queue.getCluster(), log.getEpoch());
                     return group;
                 })
                 .thenCompose(this::commitGroup);
@@ -86,19 +87,20 @@ final class ReplicatedQueueService implements QueueService {
     }
 
     @Override
-    public <T> CompletableFuture<T> readPlanner(BiFunction<QueueView, Planner, T> reader) {
+    public <T> CompletableFuture<T> readPlanner(QueueName queue, BiFunction<QueueView, Planner, T> reader) {
         return admitRead(result -> loop.handleCompletion(
-                replica.getPlanner().readPlanner(reader), result::complete, result::completeExceptionally));
+                replica.getPlanner().readPlanner(queue, reader), result::complete, result::completeExceptionally));
     }
 
     @Override
-    public <T> CompletableFuture<T> readQueue(BiFunction<QueueView, SubmissionView, T> reader) {
-        return readState(queue -> reader.apply(queue, replica.getStore().getSubmissionView()));
+    public <T> CompletableFuture<T> readQueue(QueueName queue, BiFunction<QueueView, SubmissionView, T> reader) {
+        return forQueue(queue)
+                .readState(view -> reader.apply(view, replica.getStore().getSubmissionView(queue)));
     }
 
     @Override
-    public <T> CompletableFuture<T> readCopy(BiFunction<QueueView, SubmissionView, T> reader) {
-        return replica.getReadReplica().readCopy(reader);
+    public <T> CompletableFuture<T> readCopy(QueueName queue, BiFunction<QueueView, SubmissionView, T> reader) {
+        return replica.getReadReplica().readCopy(queue, reader);
     }
 
     @Override
@@ -113,15 +115,34 @@ final class ReplicatedQueueService implements QueueService {
 
     @Override
     public CompletableFuture<Void> awaitEventAfter(long sequence, Duration timeout) {
+        return addWaiter(null, sequence, timeout);
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitEventAfter(QueueName queue, long sequence, Duration timeout) {
+        return addWaiter(queue, sequence, timeout);
+    }
+
+    @Override
+    public long getLastEventSequence(QueueName queue) {
+        return replica.getEventSequences().getLastSequence(queue);
+    }
+
+    private CompletableFuture<Void> addWaiter(@Nullable QueueName queue, long sequence, Duration timeout) {
         CompletableFuture<Void> result = new CompletableFuture<>();
         long timeoutMs = timeout.toMillis();
-        loop.execute(() -> eventWaiters.addWaiter(sequence, timeoutMs, result));
+        loop.execute(() -> eventWaiters.addWaiter(queue, sequence, timeoutMs, result));
         return result;
     }
 
     @Override
     public CompletableFuture<Long> awaitReadySequence() {
         return replica.awaitReadySequence();
+    }
+
+    @Override
+    public boolean hasPredecessor() {
+        return log.getEpoch() != 0;
     }
 
     @Override
@@ -155,8 +176,9 @@ final class ReplicatedQueueService implements QueueService {
         if (isStateVerified()) {
             read.accept(result);
         } else {
-            result.completeExceptionally(new ServiceUnavailableException(
-                    UNAVAILABLE, "this coordinator has not yet compared its state with a majority"));
+            result.completeExceptionally(CommandBatcher.findUpgradeError(replica.getRulesVersion())
+                    .orElseGet(() -> new ServiceUnavailableException(
+                            UNAVAILABLE, "this coordinator has not yet compared its state with a majority")));
         }
     }
 

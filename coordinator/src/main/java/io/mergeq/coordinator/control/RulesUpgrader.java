@@ -2,8 +2,8 @@ package io.mergeq.coordinator.control;
 
 import io.mergeq.coordinator.routing.CommandExecutor;
 import io.mergeq.coordinator.routing.PeerService;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.model.RulesVersion;
 import io.mergeq.loop.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +12,8 @@ import java.util.function.Supplier;
 
 /** On the leader, raises the queue's rules version to the latest one that every coordinator supports. */
 final class RulesUpgrader {
+    private static final long POLL_TIMEOUT_MS = 2_000;
+
     private final EventLoop loop;
     private final IntSupplier rulesVersion;
     private final Supplier<List<PeerService>> peers;
@@ -26,17 +28,26 @@ final class RulesUpgrader {
         this.commands = commands;
     }
 
-    /** Asks all peers at once. An answer of an earlier poll does not count, because that peer may have been downgraded. */
-    void pollPeers() {
-        if (pollInFlight || rulesVersion.getAsInt() == RulesVersion.LATEST) {
-            return;
-        }
-        pollInFlight = true;
+    /**
+     * Asks all peers at once. An answer of an earlier poll does not count, because that peer may have been downgraded. A peer that
+     * does not answer counts as the earliest supported release: an earlier one stops at the entry that raises the version.
+     */
+    CompletableFuture<Integer> readCommonVersion() {
         CompletableFuture<Integer> commonVersion = CompletableFuture.completedFuture(RulesVersion.LATEST);
         for (PeerService peer : peers.get()) {
-            commonVersion = commonVersion.thenCombine(peer.readMaxRulesVersion(), Math::min);
+            CompletableFuture<Integer> version =
+                    peer.readMaxRulesVersion().exceptionally(error -> RulesVersion.MIN_WRITABLE);
+            loop.scheduleTask(POLL_TIMEOUT_MS, () -> version.complete(RulesVersion.MIN_WRITABLE));
+            commonVersion = commonVersion.thenCombine(version, Math::min);
         }
-        loop.handleCompletion(commonVersion, this::raiseVersion, error -> pollInFlight = false);
+        return commonVersion;
+    }
+
+    void pollPeers() {
+        if (!pollInFlight && rulesVersion.getAsInt() < RulesVersion.LATEST) {
+            pollInFlight = true;
+            loop.handleCompletion(readCommonVersion(), this::raiseVersion, error -> pollInFlight = false);
+        }
     }
 
     private void raiseVersion(int version) {

@@ -3,12 +3,13 @@ package io.mergeq.coordinator.control;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,7 +27,7 @@ final class StateDigests {
     static final int VERSION = 1;
 
     static final long INTERVAL_MS = 30_000;
-    /** Commands that every release applies without an effect. Releases up to 0.4 compute no digest for them. */
+    /** Commands that have no effect. */
     static final List<Command> REQUEST = List.of(new Command.AdvanceTime(), new Command.AdvanceTime());
 
     private static final int RETAINED_COUNT = 64;
@@ -59,16 +60,39 @@ final class StateDigests {
                 queue.getLedger().getBudget(),
                 queue.getLandingPause() != null,
                 queue.getMainline().getCommit());
-        for (FinalState state : FinalState.values()) {
-            values.add(new FinalCount(queue.getFinalCount(state)));
-        }
+        addFinalCounts(values, queue);
         for (WorkerSession session : queue.getLedger().getSessions()) {
             Collections.addAll(
                     values,
                     session.id(),
                     session.suspected(),
-                    queue.getLedger().getSessionBuilds(session.id()).size());
+                    queue.getLedger().getCluster().getSessionRuns(session.id()).size());
         }
+        addChanges(values, queue);
+        // A cluster with one queue keeps the digests of earlier releases.
+        for (QueueView other : queue.getCluster().getQueues()) {
+            if (!other.getName().equals(QueueName.DEFAULT)) {
+                Collections.addAll(
+                        values,
+                        other.getName(),
+                        other.getSettings().maxSlots(),
+                        other.getNextSequence(),
+                        other.getLandingPause() != null,
+                        other.getMainline().getCommit());
+                addFinalCounts(values, other);
+                addChanges(values, other);
+            }
+        }
+        return values;
+    }
+
+    private static void addFinalCounts(List<@Nullable Object> values, QueueView queue) {
+        for (FinalState finalState : FinalState.values()) {
+            values.add(new FinalCount(queue.getFinalCount(finalState)));
+        }
+    }
+
+    private static void addChanges(List<@Nullable Object> values, QueueView queue) {
         for (PendingChange change : queue.getPendingAndHeldChanges()) {
             Collections.addAll(
                     values,
@@ -77,8 +101,8 @@ final class StateDigests {
                     change.getHoldReason(),
                     change.isUrgent());
             values.addAll(change.getBuildRecords());
+            Optional.ofNullable(change.findSeparationReason()).ifPresent(values::add);
         }
-        return values;
     }
 
     /** Records and returns the digest of {@code values}, which were captured after entry {@code index}. */

@@ -1,16 +1,25 @@
 package io.mergeq.coordinator.control;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Table;
 import io.mergeq.coordinator.PendingLimits;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.HeapSizes;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.state.ClusterView;
+import io.mergeq.core.state.HeapSizes;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.storage.EncodedCommand;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -23,17 +32,24 @@ import java.util.function.Function;
 
 /**
  * Enforces the {@link PendingLimits} in one term. Every submission passes through the leader, which also counts those that are
- * not applied yet. The new changes of one call are admitted or refused together, so a refused request has no effect.
+ * not applied yet. The new changes of one call for one queue are admitted or refused together, so a refused request has no effect.
+ * The limit on the count applies to each queue, and all queues share the bytes.
  */
 final class SubmissionAdmission {
     private static final long BUILD_SCAN_INTERVAL_MS = 5_000;
 
+    /** One of several queues may use this share of the bytes that the others leave, so it never leaves them none. */
+    private static final double MAX_BYTE_SHARE = 0.75;
+
+    private record Reservation(QueueName queue, long byteCount) {}
+
     private final EventLoop loop;
     private final QueueStore store;
     private final PendingLimits limits;
-    private final Map<ChangeId, Long> reservedBytesById = new HashMap<>();
-    private long reservedBytes;
-    private long buildBytes;
+    private final Map<ChangeId, Reservation> reservationsById = new HashMap<>();
+    private final Multiset<QueueName> reservedCounts = HashMultiset.create();
+    private final Map<QueueName, Long> reservedBytesByQueue = new HashMap<>();
+    private final Map<QueueName, Long> buildBytesByQueue = new HashMap<>();
     private long nextBuildScanMs = Long.MIN_VALUE;
 
     SubmissionAdmission(EventLoop loop, QueueStore store, PendingLimits limits) {
@@ -42,40 +58,32 @@ final class SubmissionAdmission {
         this.limits = limits;
     }
 
-    /** Passes {@code batch} to {@code executor}, without its new changes if they would exceed a limit. */
+    /** Passes {@code batch} to {@code executor}, without the new changes of each queue that they would take past a limit. */
     CompletableFuture<List<Optional<Rejection>>> executeCommands(
             List<EncodedCommand> batch,
             Function<List<EncodedCommand>, CompletableFuture<List<Optional<Rejection>>>> executor) {
-        Map<ChangeId, Long> bytesById = estimateAbsentChanges(batch);
-        // An older coordinator cannot decode the rejection.
-        if (bytesById.isEmpty() || store.getView().getRulesVersion() < RulesVersion.V4) {
-            return executor.apply(batch);
-        }
-        if (findRefusal(bytesById).isPresent()) {
-            // Reading the history is slow, so only a full queue looks for repetitions of final changes.
-            bytesById.keySet().removeIf(id -> store.getHistory().findChange(id) != null);
-        }
-        Optional<Rejection> refusal = findRefusal(bytesById);
-        if (refusal.isEmpty()) {
-            reservedBytesById.putAll(bytesById);
-            reservedBytes += sumBytes(bytesById);
-            CompletableFuture<List<Optional<Rejection>>> results = executor.apply(batch);
-            Runnable releaser = () -> bytesById.keySet().forEach(this::releaseReservation);
-            loop.handleCompletion(results, unused -> releaser.run(), error -> releaser.run());
-            return results;
-        }
-        List<EncodedCommand> admitted = batch.stream()
-                .filter(command -> !submitsAny(command, bytesById))
-                .toList();
-        return (admitted.isEmpty()
-                        ? CompletableFuture.completedFuture(List.<Optional<Rejection>>of())
-                        : executor.apply(admitted))
-                .thenApply(results -> {
-                    Iterator<Optional<Rejection>> admittedResults = results.iterator();
-                    return batch.stream()
-                            .map(command -> submitsAny(command, bytesById) ? refusal : admittedResults.next())
-                            .toList();
+        List<ChangeId> reservedIds = new ArrayList<>();
+        Table<QueueName, ChangeId, Rejection> refusals = HashBasedTable.create();
+        Multimaps.index(batch, command -> command.getCommand().getAddressedQueue())
+                .asMap()
+                .forEach((name, commands) -> {
+                    // The state machine rejects the commands of an unknown queue.
+                    QueueView queue = getCluster().findQueue(name);
+                    if (queue != null) {
+                        Map<ChangeId, Long> bytesById = estimateAbsentChanges(queue, commands);
+                        reserveChanges(queue, bytesById)
+                                .ifPresentOrElse(
+                                        refusal -> bytesById.keySet().forEach(id -> refusals.put(name, id, refusal)),
+                                        () -> reservedIds.addAll(bytesById.keySet()));
+                    }
                 });
+        CompletableFuture<List<Optional<Rejection>>> results =
+                refusals.isEmpty() ? executor.apply(batch) : executeAdmitted(batch, refusals, executor);
+        if (!reservedIds.isEmpty()) {
+            Runnable releaser = () -> reservedIds.forEach(this::releaseReservation);
+            loop.handleCompletion(results, unused -> releaser.run(), error -> releaser.run());
+        }
+        return results;
     }
 
     void observeEvent(QueueEvent event) {
@@ -84,39 +92,97 @@ final class SubmissionAdmission {
         }
     }
 
-    /** An empty queue admits any size, so that no request within the other limits is refused forever. */
-    private Optional<Rejection> findRefusal(Map<ChangeId, Long> bytesById) {
-        long count = (long) store.getView().countPendingAndHeldChanges() + reservedBytesById.size();
+    private static CompletableFuture<List<Optional<Rejection>>> executeAdmitted(
+            List<EncodedCommand> batch,
+            Table<QueueName, ChangeId, Rejection> refusals,
+            Function<List<EncodedCommand>, CompletableFuture<List<Optional<Rejection>>>> executor) {
+        Function<EncodedCommand, Optional<Rejection>> refusalFinder = command -> findSubmission(command)
+                .map(submission -> refusals.get(
+                        command.getCommand().getAddressedQueue(),
+                        submission.spec().id()));
+        List<EncodedCommand> admitted = batch.stream()
+                .filter(command -> refusalFinder.apply(command).isEmpty())
+                .toList();
+        return (admitted.isEmpty()
+                        ? CompletableFuture.completedFuture(List.<Optional<Rejection>>of())
+                        : executor.apply(admitted))
+                .thenApply(results -> {
+                    Iterator<Optional<Rejection>> admittedResults = results.iterator();
+                    return batch.stream()
+                            .map(command -> refusalFinder.apply(command).or(admittedResults::next))
+                            .toList();
+                });
+    }
+
+    /** Reserves {@code bytesById} or returns the refusal. It may remove the changes that are final. */
+    private Optional<Rejection> reserveChanges(QueueView queue, Map<ChangeId, Long> bytesById) {
+        Optional<Rejection> refusal = findRefusal(queue, bytesById);
+        if (refusal.isPresent()) {
+            // Reading the history is slow, so only a full queue looks for repetitions of final changes.
+            bytesById.keySet().removeIf(id -> store.getHistory().findChange(id) != null);
+            refusal = findRefusal(queue, bytesById);
+        }
+        if (refusal.isEmpty()) {
+            bytesById.forEach((id, byteCount) -> {
+                reservationsById.put(id, new Reservation(queue.getName(), byteCount));
+                reservedCounts.add(queue.getName());
+                reservedBytesByQueue.merge(queue.getName(), byteCount, Long::sum);
+            });
+        }
+        return refusal;
+    }
+
+    /** An empty queue admits any size while bytes are free, so that no request within the other limits is refused forever. */
+    private Optional<Rejection> findRefusal(QueueView queue, Map<ChangeId, Long> bytesById) {
         if (bytesById.isEmpty()) {
             return Optional.empty();
         }
+        long count = (long) queue.countPendingAndHeldChanges() + reservedCounts.count(queue.getName());
         if (count + bytesById.size() > limits.maxCount()) {
             return Optional.of(new Rejection(Rejection.Reason.QUEUE_FULL, limits.describeCountLimit()));
         }
-        if (count > 0 && estimateUsedBytes() + sumBytes(bytesById) > limits.maxBytes()) {
-            return Optional.of(new Rejection(Rejection.Reason.QUEUE_FULL, limits.describeByteLimit()));
+        scanBuilds();
+        Collection<QueueView> queues = getCluster().getQueues();
+        long ownBytes = estimateUsedBytes(queue);
+        long freeBytes = limits.maxBytes()
+                - (queues.stream().mapToLong(this::estimateUsedBytes).sum() - ownBytes);
+        PendingLimits share = new PendingLimits(
+                limits.maxCount(), queues.size() == 1 ? freeBytes : (long) (MAX_BYTE_SHARE * Math.max(0, freeBytes)));
+        long addedBytes = bytesById.values().stream().mapToLong(Long::longValue).sum();
+        if (count > 0 ? ownBytes + addedBytes > share.maxBytes() : freeBytes <= 0) {
+            return Optional.of(new Rejection(Rejection.Reason.QUEUE_FULL, share.describeByteLimit()));
         }
         return Optional.empty();
     }
 
-    private long estimateUsedBytes() {
+    private void scanBuilds() {
         if (loop.getNowMs() >= nextBuildScanMs) {
             nextBuildScanMs = loop.getNowMs() + BUILD_SCAN_INTERVAL_MS;
-            buildBytes = store.getView().getPendingAndHeldChanges().stream()
-                    .mapToLong(HeapSizes::estimateBuildBytes)
-                    .sum();
+            buildBytesByQueue.clear();
+            getCluster()
+                    .getQueues()
+                    .forEach(queue -> buildBytesByQueue.put(
+                            queue.getName(),
+                            queue.getPendingAndHeldChanges().stream()
+                                    .mapToLong(HeapSizes::estimateBuildBytes)
+                                    .sum()));
         }
-        return store.getView().estimatePendingBytes() + buildBytes + reservedBytes;
+    }
+
+    private long estimateUsedBytes(QueueView queue) {
+        return queue.estimatePendingBytes()
+                + buildBytesByQueue.getOrDefault(queue.getName(), 0L)
+                + reservedBytesByQueue.getOrDefault(queue.getName(), 0L);
     }
 
     /** Returns the sizes of the submitted changes that are neither pending nor reserved. */
-    private Map<ChangeId, Long> estimateAbsentChanges(List<EncodedCommand> batch) {
+    private Map<ChangeId, Long> estimateAbsentChanges(QueueView queue, Collection<EncodedCommand> commands) {
         Map<ChangeId, Long> bytesById = new HashMap<>();
         Set<String> targets = new HashSet<>();
-        for (EncodedCommand command : batch) {
+        for (EncodedCommand command : commands) {
             findSubmission(command).ifPresent(submission -> {
                 ChangeId id = submission.spec().id();
-                if (store.getView().findUndecidedChange(id) == null && !reservedBytesById.containsKey(id)) {
+                if (queue.findUndecidedChange(id) == null && !reservationsById.containsKey(id)) {
                     int previousCount = targets.size();
                     targets.addAll(submission.spec().targets());
                     long indexBytes = (long) HeapSizes.INDEXED_TARGET_BYTES * (targets.size() - previousCount);
@@ -128,26 +194,24 @@ final class SubmissionAdmission {
     }
 
     private void releaseReservation(ChangeId id) {
-        reservedBytes -= reservedBytesById.getOrDefault(id, 0L);
-        reservedBytesById.remove(id);
+        Reservation reservation = reservationsById.remove(id);
+        if (reservation != null) {
+            reservedCounts.remove(reservation.queue());
+            reservedBytesByQueue.merge(reservation.queue(), -reservation.byteCount(), Long::sum);
+        }
     }
 
-    private static boolean submitsAny(EncodedCommand command, Map<ChangeId, Long> bytesById) {
-        return findSubmission(command)
-                .filter(submission -> bytesById.containsKey(submission.spec().id()))
-                .isPresent();
+    private ClusterView getCluster() {
+        return store.getView().getCluster();
     }
 
-    private static Optional<Submission> findSubmission(EncodedCommand command) {
-        if (command.getCommand() instanceof Command.SubmitChange submit) {
+    private static Optional<Submission> findSubmission(EncodedCommand encoded) {
+        Command command = Command.InQueue.removeAddress(encoded.getCommand());
+        if (command instanceof Command.SubmitChange submit) {
             return Optional.of(submit.submission());
         }
-        return command.getCommand() instanceof Command.SubmitBranch submit
+        return command instanceof Command.SubmitBranch submit
                 ? Optional.of(submit.branch().submission())
                 : Optional.empty();
-    }
-
-    private static long sumBytes(Map<ChangeId, Long> bytesById) {
-        return bytesById.values().stream().mapToLong(Long::longValue).sum();
     }
 }

@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.health;
 
 import com.google.common.base.Enums;
+import com.google.common.base.Strings;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.grpc.stub.StreamObserver;
 import io.mergeq.api.HealthProblem;
@@ -50,7 +51,8 @@ public final class HealthMonitor extends HealthServiceGrpc.HealthServiceImplBase
             response.addProblemsBuilder()
                     .setKind(problem.kind().name())
                     .setMessage(problem.message())
-                    .setSinceMs(problem.sinceMs());
+                    .setSinceMs(problem.sinceMs())
+                    .setQueue(Strings.nullToEmpty(problem.queue()));
         }
         observer.onNext(response.build());
         observer.onCompleted();
@@ -94,7 +96,11 @@ public final class HealthMonitor extends HealthServiceGrpc.HealthServiceImplBase
         return response.getProblemsList().stream()
                 .flatMap(problem -> Enums.getIfPresent(HealthProblem.Kind.class, problem.getKind())
                         .toJavaUtil()
-                        .map(kind -> new HealthProblem(kind, problem.getMessage(), problem.getSinceMs()))
+                        .map(kind -> new HealthProblem(
+                                kind,
+                                problem.getMessage(),
+                                problem.getSinceMs(),
+                                Strings.emptyToNull(problem.getQueue())))
                         .stream())
                 .toList();
     }

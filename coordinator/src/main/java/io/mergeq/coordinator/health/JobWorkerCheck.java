@@ -1,9 +1,9 @@
 package io.mergeq.coordinator.health;
 
-import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.ledger.JobLedger;
-import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.state.JobLedger;
+import io.mergeq.core.state.QueueView;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,15 +11,18 @@ import java.util.Optional;
 public final class JobWorkerCheck {
     private JobWorkerCheck() {}
 
-    public static Optional<String> findProblem(QueueService service) {
-        return service.readCopy((queue, submissions) -> findProblem(queue, List.of(ChangeSpec.ALL_TARGETS)))
-                .join();
+    /** Of the further queues, only those with changes have a problem. */
+    public static Optional<String> findProblem(QueueView queue) {
+        return queue.getName().equals(QueueName.DEFAULT) || queue.countPendingAndHeldChanges() > 0
+                ? findProblem(queue, List.of(ChangeSpec.ALL_TARGETS))
+                : Optional.empty();
     }
 
     /** Considers only the jobs that a build of {@code targets} needs. */
     public static Optional<String> findProblem(QueueView queue, List<String> targets) {
         JobLedger jobs = queue.getLedger().getJobs();
         boolean hasOutdatedWorker = queue.getLedger()
+                .getCluster()
                 .streamActiveSessions()
                 .anyMatch(session -> session.labels().isEmpty());
         return jobs.selectJobs(targets).stream()

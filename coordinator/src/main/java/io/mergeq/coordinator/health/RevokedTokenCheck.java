@@ -4,7 +4,7 @@ import com.google.common.collect.Iterables;
 import io.mergeq.config.Credentials;
 import io.mergeq.config.WorkerCredential;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.model.WorkerSession;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;

@@ -1,23 +1,22 @@
 package io.mergeq.coordinator.health;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.mergeq.api.HealthProblem;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.tasks.TaskGroup;
 import io.mergeq.git.GitException;
+import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.JobTargets;
 import io.mergeq.git.targets.TargetAnalyzer;
-import io.mergeq.loop.PeriodicTask;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** While this coordinator leads, finds out whether the mainline's target graph is invalid. A target command is slow, so it has its own thread. */
-public final class TargetGraphCheck implements AutoCloseable {
+/** While this coordinator leads, finds out whether the mainline's target graph is invalid. */
+public final class TargetGraphCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(TargetGraphCheck.class);
     private static final long INTERVAL_MS = 2_000;
 
@@ -25,44 +24,38 @@ public final class TargetGraphCheck implements AutoCloseable {
     private static final Duration RETRY_INTERVAL = Duration.ofMinutes(1);
 
     private final QueueService service;
+    private final Mirror mirror;
     private final TargetAnalyzer analyzer;
     private final boolean usesCommand;
-    private final ScheduledExecutorService executor =
-            Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
-                    .setNameFormat("mergeq-graph-check")
-                    .setDaemon(true)
-                    .build());
+
     private String checkedCommit = "";
     private long checkedFailureCount;
     private Instant retryTime = Instant.MAX;
     private volatile Optional<String> problem = Optional.empty();
 
-    private TargetGraphCheck(QueueService service, TargetAnalyzer analyzer, boolean usesCommand) {
+    private TargetGraphCheck(QueueService service, Mirror mirror, TargetAnalyzer analyzer, boolean usesCommand) {
+        this.mirror = mirror;
         this.service = service;
         this.analyzer = analyzer;
         this.usesCommand = usesCommand;
     }
 
-    public static TargetGraphCheck start(
+    public static void start(
             RepositoryConfig config,
             QueueService service,
+            Mirror mirror,
             TargetAnalyzer analyzer,
             JobTargets jobTargets,
-            ClusterHealth health) {
-        TargetGraphCheck check =
-                new TargetGraphCheck(service, analyzer, config.targetCommand().isPresent());
+            ClusterHealth health,
+            TaskGroup tasks) {
+        TargetGraphCheck check = new TargetGraphCheck(
+                service, mirror, analyzer, config.targetCommand().isPresent());
         health.addCheck(
                 HealthProblem.Kind.TARGET_GRAPH_INVALID,
                 () -> check.problem
                         .or(jobTargets::findProblem)
                         .filter(message -> service.getNodeStatus().isLeader()));
-        PeriodicTask.scheduleTask(check.executor, INTERVAL_MS, INTERVAL_MS, check::checkMainline);
-        return check;
-    }
-
-    @Override
-    public void close() {
-        executor.shutdownNow();
+        tasks.repeatAction(TaskGroup.Scope.LEADER, INTERVAL_MS, check::checkMainline);
     }
 
     private void checkMainline() {
@@ -73,7 +66,9 @@ public final class TargetGraphCheck implements AutoCloseable {
                             .join()
                     : null;
             long failureCount = analyzer.getFailureCount();
-            if (commit != null && isCheckDue(commit, failureCount)) {
+            // A read of a commit that has not been fetched yet would count as damage, and cause a check of the whole
+            // mirror.
+            if (commit != null && isCheckDue(commit, failureCount) && mirror.containsCommits(List.of(commit))) {
                 problem = analyzer.findGraphError(commit)
                         .map(error ->
                                 "every change affects all targets, because the mainline's target graph is invalid: "

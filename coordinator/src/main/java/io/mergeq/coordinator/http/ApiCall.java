@@ -3,18 +3,21 @@ package io.mergeq.coordinator.http;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
 import io.javalin.http.Header;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.BuildLog;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.TextChecks;
 import io.mergeq.config.Role;
 import io.mergeq.coordinator.auth.Authenticator;
-import io.mergeq.coordinator.auth.Identity;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.coordinator.auth.Caller;
+import io.mergeq.coordinator.auth.RepositoryRights;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -32,13 +35,20 @@ final class ApiCall {
     private static final Set<String> DIAGNOSTIC_ROUTES =
             Set.of("GET /v1/user", "GET /v1/coordinators", "POST /v1/sessions", "POST /v1/sign-in-codes");
 
+    private static final List<String> CHANGE_PATH_PREFIXES =
+            List.of("/v1/change", "/v1/branch-submissions", "/v1/events");
+
     private final Context context;
+    private final boolean isWrite;
+    private final boolean concernsChanges;
     private final Authenticator authenticator;
     private final RequestBodyReader bodyReader;
-    private @Nullable Identity user;
+    private volatile @Nullable Caller user;
 
     ApiCall(Context context, Authenticator authenticator, RequestBodyReader bodyReader) {
         this.context = context;
+        this.isWrite = context.method().equals(HandlerType.POST);
+        this.concernsChanges = CHANGE_PATH_PREFIXES.stream().anyMatch(context.path()::startsWith);
         this.authenticator = authenticator;
         this.bodyReader = bodyReader;
     }
@@ -59,15 +69,50 @@ final class ApiCall {
     }
 
     String getUserName() {
-        return Objects.requireNonNull(user).name();
+        return Objects.requireNonNull(user).identity().name();
     }
 
     boolean isAdministrator() {
-        return Objects.requireNonNull(user).role() == Role.ADMINISTRATOR;
+        return Objects.requireNonNull(user).identity().role() == Role.ADMINISTRATOR;
+    }
+
+    boolean isReporter() {
+        return Objects.requireNonNull(user).identity().role() == Role.REPORTER;
+    }
+
+    /** Throws unless the user administers the cluster. {@code action} completes the sentence "only an administrator may". */
+    void requireAdministrator(String action) {
+        if (!isAdministrator()) {
+            throw new ApiException(ErrorCode.PERMISSION_DENIED, "only an administrator may " + action);
+        }
+    }
+
+    RepositoryRights getRights() {
+        return Objects.requireNonNull(user).rights();
+    }
+
+    boolean isWrite() {
+        return isWrite;
+    }
+
+    /** Returns whether the request reads or modifies changes. */
+    boolean concernsChanges() {
+        return concernsChanges;
+    }
+
+    /** Returns the query parameter {@code queue}. */
+    String getQueueParameter(String defaultName) {
+        String name = Objects.requireNonNullElse(findParameter("queue"), defaultName);
+        TextChecks.checkName("queue", name, QueueNames.MAX_LENGTH);
+        return name;
     }
 
     <T> T readBody(Class<T> type) {
         return bodyReader.readBody(context, type);
+    }
+
+    byte[] readRawBody() {
+        return bodyReader.readRawBody(context);
     }
 
     /** Refuses a body other than an empty object, so that no field is ignored. */

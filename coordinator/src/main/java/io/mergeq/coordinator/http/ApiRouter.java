@@ -24,10 +24,11 @@ final class ApiRouter {
     private final RequestLimit writes = new RequestLimit(ApiLimits.MAX_REQUESTS_IN_FLIGHT, "writes");
     private final RequestLimit blockingReads = new RequestLimit(ApiLimits.MAX_REQUESTS_IN_FLIGHT, "requests");
     private final RequestLimit anonymousRequests = new RequestLimit(MAX_ANONYMOUS_REQUESTS, "anonymous requests");
+    private Runnable changeRouteCheck = () -> {};
 
     /** Serves one route. */
     interface Handler {
-        /** Returns the response body. */
+        /** Returns the response body, or a {@link DeferredResponse}. */
         Object handleCall(ApiCall call);
     }
 
@@ -48,7 +49,9 @@ final class ApiRouter {
 
     /** Adds a route whose {@code handler} may block, and may also return a {@link StreamingResponse}. */
     void addGet(String path, Handler handler, String... parameterNames) {
-        routes.get(path, context -> serveRequest(context, handler, blockingReads, parameterNames));
+        routes.get(
+                path,
+                context -> serveRequest(context, authenticateCall(context), handler, blockingReads, parameterNames));
         routes.head(path, context -> {
             authenticateCall(context);
             context.header("Allow", "GET");
@@ -71,7 +74,16 @@ final class ApiRouter {
 
     /** Adds a route that takes only the query parameters {@code parameterNames}. */
     void addPost(String path, Handler handler, String... parameterNames) {
-        routes.post(path, context -> serveRequest(context, handler, writes, parameterNames));
+        routes.post(path, context -> serveRequest(context, authenticateCall(context), handler, writes, parameterNames));
+    }
+
+    /** Like {@link #addPost}, for the only routes that the role {@code reporter} may use. */
+    void addUpload(String path, Handler handler, String... parameterNames) {
+        routes.post(path, context -> {
+            ApiCall call = new ApiCall(context, authenticator, bodyReader);
+            call.authenticateUser();
+            serveRequest(context, call, handler, writes, parameterNames);
+        });
     }
 
     /** Adds a route that needs no token. It shares no limit with the others, and takes only small bodies. */
@@ -87,20 +99,38 @@ final class ApiRouter {
         });
     }
 
+    /**
+     * Runs {@code check} before each authenticated request that reads or modifies changes. The other routes let an operator find
+     * and repair the cause of its exception.
+     */
+    void setChangeRouteCheck(Runnable check) {
+        changeRouteCheck = check;
+    }
+
     private ApiCall authenticateCall(Context context) {
         ApiCall call = new ApiCall(context, authenticator, bodyReader);
         call.authenticateUser();
+        if (call.isReporter()) {
+            throw new ApiException(
+                    ErrorCode.PERMISSION_DENIED,
+                    "user " + call.getUserName() + " has the role reporter, which may only upload test reports");
+        }
+        if (call.concernsChanges()) {
+            changeRouteCheck.run();
+        }
         return call;
     }
 
-    private void serveRequest(Context context, Handler handler, RequestLimit limit, String... parameterNames) {
-        ApiCall call = authenticateCall(context);
+    private void serveRequest(
+            Context context, ApiCall call, Handler handler, RequestLimit limit, String... parameterNames) {
         limit.acquirePermit();
         try {
             call.checkParameters(parameterNames);
             Object result = handler.handleCall(call);
             if (result instanceof StreamingResponse stream) {
                 context.future(() -> stream.startStream(context.res()));
+            } else if (result instanceof DeferredResponse deferred) {
+                context.future(() -> deferred.body().thenAccept(value -> Responses.writeJson(context, value)));
             } else {
                 Responses.writeJson(context, result);
             }

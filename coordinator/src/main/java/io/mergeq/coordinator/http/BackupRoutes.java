@@ -1,21 +1,18 @@
 package io.mergeq.coordinator.http;
 
-import io.mergeq.api.ApiException;
-import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.backup.BackupWriter;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends a backup to an administrator. */
-record BackupRoutes(BackupWriter writer) {
+record BackupRoutes(BackupWriter writer, QueueAccess access) {
     void registerRoutes(ApiRouter router) {
         router.addGet("/v1/backup", this::sendBackup);
     }
 
     private StreamingResponse sendBackup(ApiCall call) {
-        if (!call.isAdministrator()) {
-            throw new ApiException(ErrorCode.PERMISSION_DENIED, "only an administrator may download a backup");
-        }
+        call.requireAdministrator("download a backup");
+        access.requireWholeHistory(call);
         // Only one backup runs at a time, so it can use the request's thread.
         return response -> {
             try {

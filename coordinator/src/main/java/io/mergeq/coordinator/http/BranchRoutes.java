@@ -5,34 +5,53 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.SubmitResponse;
+import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.config.CodeHostConfig;
+import io.mergeq.coordinator.auth.RepositoryRights.Level;
+import io.mergeq.coordinator.queues.QueueDirectory;
+import io.mergeq.coordinator.queues.QueueServices;
 import io.mergeq.coordinator.submission.BranchService;
+import io.mergeq.coordinator.submission.ChangeConfirmer;
 import io.mergeq.coordinator.submission.PendingChangeLimit;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.QueueName;
 import io.mergeq.git.submission.BranchRequest;
 import io.mergeq.git.submission.InvalidBranchException;
 import io.mergeq.git.submission.SubmissionResult;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Accepts branches of the repository. {@code branches} is empty in a cluster with simulated builds. */
+/** Accepts branches of the repository. A repeated submission confirms its change. */
 record BranchRoutes(
-        PendingChangeLimit pendingLimit, Optional<BranchService> branches, Optional<CodeHostConfig> codeHost) {
+        QueueAccess access,
+        QueueCache<PendingChangeLimit> pendingLimits,
+        QueueDirectory queues,
+        RequestLimit waitingRequests) {
     private static final long REPOSITORY_RETRY_AFTER_MS = 1_000;
 
-    void registerRoutes(ApiRouter router) {
-        router.addPost("/v1/branch-submissions", this::submitBranch);
+    BranchRoutes(QueueAccess access, QueueCache<PendingChangeLimit> pendingLimits, QueueDirectory queues) {
+        this(access, pendingLimits, queues, new RequestLimit(ApiLimits.MAX_LONG_POLLS, "branch submissions"));
     }
 
-    private SubmitResponse submitBranch(ApiCall call) {
+    void registerRoutes(ApiRouter router) {
+        router.addPost("/v1/branch-submissions", this::submitBranch, "queue");
+    }
+
+    /** The wait holds no thread, so the clients of a remote that hangs cannot use up the limit on writes. */
+    private DeferredResponse submitBranch(ApiCall call) {
         BranchSubmitRequest body = call.readBody(BranchSubmitRequest.class);
+        QueueAccess.Grant queue = openQueue(call);
+        Optional<QueueServices> services = queues.findServices(queue.getName());
+        Optional<CodeHostConfig> codeHost =
+                services.flatMap(found -> found.getRepository().getConfig().codeHost());
         if (codeHost.filter(CodeHostConfig::isShadow).isPresent()) {
             throw new ApiException(ErrorCode.PERMISSION_DENIED, "this queue is in shadow mode, and lands nothing");
         }
@@ -43,15 +62,26 @@ record BranchRoutes(
                             + codeHost.get().url() + "/" + codeHost.get().repository() + " and add the label "
                             + codeHost.get().label());
         }
-        BranchService service = branches.orElseThrow(
-                () -> ApiException.forField(
-                        "ref",
-                        "requires a cluster with a repository, but this one simulates builds; submit targets instead, or create a cluster with --repository"));
-        pendingLimit.admitBranch(new ChangeId(body.id()));
-        SubmissionResult result = awaitResult(service.submitBranch(
-                new BranchRequest(new ChangeId(body.id()), body.ref(), call.getUserName(), call.isAdministrator())
-                        .withExpectedCommit(body.expectedCommit())));
+        BranchService service = services.map(QueueServices::getBranches)
+                .orElseThrow(
+                        () -> ApiException.forField(
+                                "ref",
+                                "requires a cluster with a repository, but this one simulates builds; submit targets instead, or create a cluster with --repository"));
+        pendingLimits.getValue(queue).admitBranch(new ChangeId(body.id()));
+        ChangeConfirmer confirmer = ConfirmationRoutes.createConfirmer(queue, call);
+        BranchRequest request = new BranchRequest(
+                        new ChangeId(body.id()), body.ref(), call.getUserName(), queue.isAdministrator())
+                .withExpectedCommit(body.expectedCommit())
+                .withPriority(StatusMapper.toPriority(body.priority()));
+        return new DeferredResponse(waitingRequests.runWithPermit(() -> service.submitBranch(request)
+                .thenApply(result -> createResponse(result, confirmer))
+                .orTimeout(ApiLimits.BRANCH_SUBMISSION_WAIT_MS, TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(convertFailure(error)))));
+    }
+
+    private static SubmitResponse createResponse(SubmissionResult result, ChangeConfirmer confirmer) {
         if (result instanceof SubmissionResult.Accepted accepted) {
+            confirmer.confirmChanges(List.of(accepted.id()));
             return new SubmitResponse(accepted.id().value());
         }
         Rejection rejection = ((SubmissionResult.Rejected) result).rejection();
@@ -61,26 +91,37 @@ record BranchRoutes(
         };
     }
 
-    private static SubmissionResult awaitResult(Future<SubmissionResult> result) {
+    /** The queue of a pattern's new branch may not exist yet. */
+    private QueueAccess.Grant openQueue(ApiCall call) {
         try {
-            return result.get(ApiLimits.BRANCH_SUBMISSION_WAIT_MS, TimeUnit.MILLISECONDS);
-        } catch (TimeoutException e) {
-            throw new ApiException(ErrorCode.IN_PROGRESS, "the branch is still being fetched or analyzed");
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new ApiException(ErrorCode.UNAVAILABLE, "the coordinator is stopping");
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof InvalidBranchException invalid) {
-                throw ApiException.forField("ref", String.valueOf(invalid.getMessage()));
+            return access.openBranchQueue(call, Level.SUBMIT);
+        } catch (ApiException e) {
+            String name = call.getQueueParameter(QueueNames.DEFAULT);
+            if (e.getCode() != ErrorCode.NOT_FOUND || name.indexOf('/') < 1) {
+                throw e;
             }
-            if (e.getCause() instanceof IOException failure) {
-                throw new ApiException(new ApiError(
-                        ErrorCode.UNAVAILABLE,
-                        "the repository is unavailable: " + failure.getMessage(),
-                        null,
-                        REPOSITORY_RETRY_AFTER_MS));
-            }
-            throw e.getCause() instanceof RuntimeException failure ? failure : new CompletionException(e.getCause());
+            access.openQueue(call, new QueueName(name.substring(0, name.indexOf('/'))), Level.SUBMIT);
+            queues.discoverQueue(new QueueName(name));
+            return access.openBranchQueue(call, Level.SUBMIT);
         }
+    }
+
+    private static Throwable convertFailure(Throwable error) {
+        if (error instanceof CompletionException && error.getCause() != null) {
+            return convertFailure(error.getCause());
+        }
+        if (error instanceof TimeoutException) {
+            return new ApiException(ErrorCode.IN_PROGRESS, "the branch is still being fetched or analyzed");
+        }
+        if (error instanceof InvalidBranchException) {
+            return ApiException.forField("ref", String.valueOf(error.getMessage()));
+        }
+        return error instanceof IOException
+                ? new ApiException(new ApiError(
+                        ErrorCode.UNAVAILABLE,
+                        "the repository is unavailable: " + error.getMessage(),
+                        null,
+                        REPOSITORY_RETRY_AFTER_MS))
+                : error;
     }
 }

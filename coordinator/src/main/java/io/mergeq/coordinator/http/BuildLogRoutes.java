@@ -6,7 +6,7 @@ import io.mergeq.api.ApiLimits;
 import io.mergeq.api.BuildLog;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.logs.BuildLogReader;
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
 import io.mergeq.protocol.logs.LogChunk;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,10 +27,12 @@ final class BuildLogRoutes implements AutoCloseable {
     private final RequestLimit reads = new RequestLimit(ApiLimits.MAX_LOG_READS_IN_FLIGHT, "reads of logs");
     private final ExecutorService readThreads = createThreadPool(THREAD_COUNT);
     private final ReadExecutor responses;
+    private final QueueAccess access;
 
-    private record LogRead(Context context, BuildId build, long offset, long startNanos) {}
+    private record LogRead(ApiCall call, Context context, BuildId build, long offset, long startNanos) {}
 
-    BuildLogRoutes(BuildLogReader logs, ReadExecutor responses) {
+    BuildLogRoutes(BuildLogReader logs, ReadExecutor responses, QueueAccess access) {
+        this.access = access;
         this.logs = logs;
         this.responses = responses;
     }
@@ -41,7 +43,7 @@ final class BuildLogRoutes implements AutoCloseable {
                 (call, context) -> reads.runWithPermit(() -> {
                     BuildId build = call.getBuildId();
                     long offset = call.getLongParameter("offset", 0, 0, Long.MAX_VALUE);
-                    return serveRead(new LogRead(context, build, offset, System.nanoTime()));
+                    return serveRead(new LogRead(call, context, build, offset, System.nanoTime()));
                 }),
                 "offset");
     }
@@ -59,12 +61,14 @@ final class BuildLogRoutes implements AutoCloseable {
     private LogChunk readChunk(LogRead read) {
         ReadExecutor.checkQueueTime(read.startNanos(), MAX_QUEUE_TIME);
         try {
+            // The build of a log that was found is known, so the check follows the read.
             return logs.findLog(read.build(), read.offset())
+                    .filter(chunk -> access.isBuildReadable(read.call(), read.build()))
                     .orElseThrow(
                             () -> new ApiException(
                                     ErrorCode.NOT_FOUND,
                                     "build " + read.build()
-                                            + " has no log: it has not started, is simulated or was lost with its worker, or its log has expired"));
+                                            + " has no log: it has not started, is simulated, runs on the team's CI or was lost with its worker, or its log has expired"));
         } catch (IOException e) {
             throw new ApiException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()));
         }

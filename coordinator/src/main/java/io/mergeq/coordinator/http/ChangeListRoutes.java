@@ -1,6 +1,8 @@
 package io.mergeq.coordinator.http;
 
-import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ApiLimits;
@@ -8,16 +10,21 @@ import io.mergeq.api.ChangeFilter;
 import io.mergeq.api.ChangePage;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.ChangeSummary;
+import io.mergeq.api.QueueNames;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.reporting.ChangeMapper;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.coordinator.storage.HistoryReader;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,28 +32,31 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the pending changes in queue order, followed by the final ones, newest first. */
-record ChangeListRoutes(QueueService service) {
+/** Lists the pending changes in queue order, followed by the final ones, newest first. Of several queues, the pending ones are merged by age. */
+record ChangeListRoutes(QueueService service, QueueAccess access) {
     private static final int DEFAULT_PAGE_SIZE = 100;
 
     void registerRoutes(ApiRouter router) {
-        router.addRead("/v1/changes", this::listChanges, "state", "author", "target", "cursor", "limit");
+        router.addRead("/v1/changes", this::listChanges, "queue", "state", "author", "target", "cursor", "limit");
     }
 
-    /** {@code finalCount} is the history's length when {@code pending} was read, so that a page shows one instant. */
-    private record QueueRead(ChangePage pending, long finalCount) {}
+    /** {@code finalCounts} are the queues' numbers of final changes when {@code pending} was read, so that a page shows one instant. */
+    private record QueueRead(ChangePage pending, Map<QueueName, Long> finalCounts) {}
 
     private ChangePage listChanges(ApiCall call) {
         ChangeFilter filter = parseFilter(call);
         ChangeCursor cursor = ChangeCursor.parse(call.findParameter("cursor"));
         int limit = call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_CHANGE_PAGE_SIZE);
 
-        List<String> authors = filter.author() == null ? null : findAuthors(filter.author());
+        QueueSelection selection = access.selectQueues(call, QueueNames.DEFAULT);
+        List<String> authors = filter.author() == null ? null : findAuthors(selection, filter.author());
         QueueRead read = service.readCopy((queue, submissions) -> new QueueRead(
-                        listPendingChanges(queue, filter, authors, cursor, limit),
-                        Stream.of(FinalState.values())
-                                .mapToLong(queue::getFinalCount)
-                                .sum()))
+                        listPendingChanges(
+                                selection.streamQueues(queue.getCluster()).toList(), filter, authors, cursor, limit),
+                        selection
+                                .streamQueues(queue.getCluster())
+                                .filter(each -> countFinalChanges(each) > 0)
+                                .collect(Collectors.toMap(QueueView::getName, ChangeListRoutes::countFinalChanges))))
                 .join();
         List<ChangeSummary> pending = read.pending().changes();
         if (read.pending().nextCursor() != null || filter.state() == ChangeState.PENDING) {
@@ -55,11 +65,11 @@ record ChangeListRoutes(QueueService service) {
             return new ChangePage(pending, ChangeCursor.HISTORY_START.toString());
         }
         return appendFinalChanges(
-                pending,
-                filter,
-                authors,
-                cursor.inHistory() ? cursor.position() : Long.valueOf(read.finalCount()),
-                limit);
+                pending, filter, authors, read.finalCounts(), cursor.inHistory() ? cursor.position() : null, limit);
+    }
+
+    private static long countFinalChanges(QueueView queue) {
+        return Stream.of(FinalState.values()).mapToLong(queue::getFinalCount).sum();
     }
 
     private static ChangeFilter parseFilter(ApiCall call) {
@@ -73,14 +83,18 @@ record ChangeListRoutes(QueueService service) {
     }
 
     /** Returns the author that is exactly {@code text} if there is one, and otherwise those that it abbreviates. */
-    private List<String> findAuthors(String text) {
+    private List<String> findAuthors(QueueSelection selection, String text) {
         HistoryReader history = service.getHistory();
-        if (!history.listChanges(new io.mergeq.coordinator.storage.ChangeFilter(null, text), null, 1)
-                .items()
-                .isEmpty()) {
+        if (selection.queues().stream()
+                .anyMatch(queue -> !history.listChanges(
+                                new io.mergeq.coordinator.storage.ChangeFilter(null, text, queue), null, 1)
+                        .items()
+                        .isEmpty())) {
             return List.of(text);
         }
-        Set<String> authors = service.readCopy((queue, submissions) -> queue.getPendingAndHeldChanges().stream()
+        Set<String> authors = service.readCopy((view, submissions) -> selection
+                        .streamQueues(view.getCluster())
+                        .flatMap(queue -> queue.getPendingAndHeldChanges().stream())
                         .map(change -> change.getSpec().author())
                         .collect(Collectors.toSet()))
                 .join();
@@ -94,17 +108,28 @@ record ChangeListRoutes(QueueService service) {
 
     /** The page has a cursor only if further pending changes follow. */
     private static ChangePage listPendingChanges(
-            QueueView queue, ChangeFilter filter, @Nullable List<String> authors, ChangeCursor cursor, int limit) {
+            List<QueueView> queues,
+            ChangeFilter filter,
+            @Nullable List<String> authors,
+            ChangeCursor cursor,
+            int limit) {
         if (cursor.inHistory() || (filter.state() != null && filter.state().isFinal())) {
             return new ChangePage(List.of(), null);
         }
         SortedMap<Long, Boolean> listedBySequence = new TreeMap<>();
         List<ChangeSummary> page = new ArrayList<>();
-        for (PendingChange change : selectChanges(queue, filter, authors).toList()) {
+        List<Iterable<Map.Entry<QueueName, PendingChange>>> lists = queues.stream()
+                .<Iterable<Map.Entry<QueueName, PendingChange>>>map(queue -> selectChanges(queue, filter, authors)
+                        .map(change -> Map.entry(queue.getName(), change))
+                        .toList())
+                .toList();
+        for (var entry : Iterables.mergeSorted(
+                lists, Comparator.comparingLong(each -> each.getValue().getSequence()))) {
+            PendingChange change = entry.getValue();
             long sequence = change.getHoldHistory().firstSequence();
             boolean isListed = cursor.isListed(sequence);
             if (!isListed && page.size() < limit) {
-                page.add(ChangeMapper.toSummary(change));
+                page.add(ChangeMapper.toSummary(change, entry.getKey()));
                 isListed = true;
             }
             listedBySequence.put(sequence, isListed);
@@ -132,17 +157,33 @@ record ChangeListRoutes(QueueService service) {
             List<ChangeSummary> pending,
             ChangeFilter filter,
             @Nullable List<String> authors,
+            Map<QueueName, Long> finalCounts,
             @Nullable Long historyCursor,
             int limit) {
         FinalState state = filter.state() == null
                 ? null
                 : FinalState.valueOf(filter.state().name());
         int finalLimit = limit - pending.size();
-        List<FinalChangeSummary> resolved = (authors == null
-                        ? Stream.of(new io.mergeq.coordinator.storage.ChangeFilter(state, null))
-                        : authors.stream().map(author -> new io.mergeq.coordinator.storage.ChangeFilter(state, author)))
-                .flatMap(each -> service.getHistory().listChanges(each, historyCursor, finalLimit + 1).items().stream())
-                .collect(Comparators.greatest(finalLimit + 1, Comparator.comparingLong(FinalChangeSummary::index)));
+        HistoryReader history = service.getHistory();
+        List<Iterator<FinalChangeSummary>> lists = new ArrayList<>();
+        // With many lists, each starts with a small page, because few of them contribute.
+        int firstPageSize = Math.max(1, (finalLimit + 1) / Math.max(1, finalCounts.size()));
+        finalCounts.forEach((queue, count) -> {
+            long endQueueIndex = history.getQueueStart(queue).queueIndex() + count;
+            for (String author : authors == null ? Collections.<String>singletonList(null) : authors) {
+                lists.add(Iterators.filter(
+                        history.iterateChanges(
+                                new io.mergeq.coordinator.storage.ChangeFilter(state, author, queue),
+                                historyCursor,
+                                firstPageSize),
+                        change -> change.queueIndex() < endQueueIndex));
+            }
+        });
+        List<FinalChangeSummary> resolved = Lists.newArrayList(Iterators.limit(
+                Iterators.mergeSorted(
+                        lists,
+                        Comparator.comparingLong(FinalChangeSummary::index).reversed()),
+                finalLimit + 1));
         return new ChangePage(
                 Stream.concat(
                                 pending.stream(),

@@ -1,41 +1,62 @@
 package io.mergeq.coordinator.http;
 
+import com.google.common.collect.Streams;
+import io.mergeq.api.ApiError;
+import io.mergeq.api.CancellationRequest;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.auth.RepositoryRights.Level;
 import io.mergeq.coordinator.reporting.ChangeExplainer;
 import io.mergeq.coordinator.reporting.ChangeMapper;
 import io.mergeq.coordinator.reporting.ChangeReader;
+import io.mergeq.coordinator.reporting.QueueReporters;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Reads, explains and cancels one change. */
-record ChangeRoutes(QueueService service, ReadExecutor reads, EventWatcher watcher, ChangeExplainer explainer) {
+/** Reads and explains one change, and cancels changes. */
+record ChangeRoutes(
+        QueueAccess access, ReadExecutor reads, EventWatcher watcher, QueueCache<QueueReporters> reporters) {
     void registerRoutes(ApiRouter router) {
-        ChangeReader reader = ChangeReader.ofReadCopy(service, ChangeMapper.COMPLETE);
-        var explanations = reads.batchReads("explain", explainer::explainChanges);
-        router.addRead("/v1/changes/{id}", call -> readAfterWait(call, reader::readChange), "wait_ms");
+        var explanations = reads.batchGroupedReads("explain", ChangeExplainer::explainChanges);
+        router.addRead(
+                "/v1/changes/{id}",
+                call -> readAfterWait(
+                        call,
+                        (queue, id) -> ChangeReader.ofReadCopy(queue.service(), ChangeMapper.COMPLETE)
+                                .readChange(id)),
+                "wait_ms");
         router.addRead(
                 "/v1/changes/{id}/explanation",
                 call -> readAfterWait(
                         call,
-                        id -> explanations
-                                .apply(id)
+                        (queue, id) -> explanations
+                                .apply(reporters.getValue(queue).explainer(), id)
                                 .thenApply(found -> found.orElseThrow(() -> ChangeReader.createNotFoundError(id)))),
                 "wait_ms");
         router.addPost("/v1/changes/{id}/cancel", this::cancelChange);
+        router.addPost("/v1/change-cancellations", this::cancelChanges);
     }
 
-    private <T> Object readAfterWait(ApiCall call, Function<ChangeId, T> reader) {
+    private <T> Object readAfterWait(ApiCall call, BiFunction<QueueAccess.Grant, ChangeId, T> reader) {
         ChangeId id = call.getChangeId();
         Duration wait = call.getWait();
-        return wait.isZero() ? reader.apply(id) : new LongPoll(() -> awaitVerdict(id, wait), () -> reader.apply(id));
+        QueueAccess.Grant queue = access.openQueueOf(call, id, Level.READ);
+        return wait.isZero()
+                ? reader.apply(queue, id)
+                : new LongPoll(() -> awaitVerdict(queue.service(), id, wait), () -> reader.apply(queue, id));
     }
 
-    private CompletableFuture<Void> awaitVerdict(ChangeId id, Duration timeout) {
+    private CompletableFuture<Void> awaitVerdict(QueueService service, ChangeId id, Duration timeout) {
         return service.readCopy((queue, submissions) -> queue.findUndecidedChange(id) != null)
                 .thenCompose(isUndecided ->
                         isUndecided ? watcher.awaitVerdict(id, timeout) : CompletableFuture.completedFuture(null));
@@ -44,17 +65,50 @@ record ChangeRoutes(QueueService service, ReadExecutor reads, EventWatcher watch
     private ChangeDetail cancelChange(ApiCall call) {
         ChangeId id = call.getChangeId();
         call.requireNoFields();
-        boolean isAuthorized = call.isAdministrator() || isPullRequestAuthor(id, call.getUserName());
-        Commands.commitCommand(service, new Command.CancelChange(id, call.getUserName(), isAuthorized));
-        return ChangeReader.ofStateThread(service).readChange(id);
+        QueueAccess.Grant queue = access.openQueueOf(call, id, Level.READ);
+        Commands.commitCommand(
+                queue.service(), createCancellations(call, queue, List.of(id)).get(0));
+        return ChangeReader.ofStateThread(queue.service()).readChange(id);
+    }
+
+    private CancellationRequest.Response cancelChanges(ApiCall call) {
+        List<ChangeId> ids = call.readBody(CancellationRequest.class).changes().stream()
+                .map(ChangeId::new)
+                .toList();
+        Map<ChangeId, ApiError> errors = new HashMap<>();
+        Map<QueueAccess.Grant, List<ChangeId>> idsByQueue =
+                access.groupChanges(call, ids, (id, error) -> errors.put(id, error.getError()));
+        idsByQueue.forEach((queue, queueIds) -> Streams.forEachPair(
+                queueIds.stream(),
+                queue.service().executeCommands(createCancellations(call, queue, queueIds)).join().stream(),
+                (id, rejection) -> rejection.ifPresent(
+                        cause -> errors.put(id, Commands.convertRejection(cause).getError()))));
+        return new CancellationRequest.Response(ids.stream()
+                .map(id -> new CancellationRequest.Result(id.value(), errors.get(id)))
+                .toList());
+    }
+
+    private static List<Command> createCancellations(ApiCall call, QueueAccess.Grant queue, List<ChangeId> ids) {
+        Set<ChangeId> authorizedIds = queue.isAdministrator()
+                ? Set.copyOf(ids)
+                : selectOwnPullRequests(queue.service(), ids, call.getUserName());
+        return ids.stream()
+                .<Command>map(id -> new Command.CancelChange(id, call.getUserName(), authorizedIds.contains(id)))
+                .toList();
     }
 
     /** The state machine knows only the submitter, who is the user that added the label. */
-    private boolean isPullRequestAuthor(ChangeId id, String userName) {
-        return service.readSubmissions(view -> Optional.ofNullable(view.findSubmission(id)))
+    private static Set<ChangeId> selectOwnPullRequests(QueueService service, List<ChangeId> ids, String userName) {
+        return service
+                .readSubmissions(view -> ids.stream()
+                        .flatMap(id -> Stream.ofNullable(view.findSubmission(id)))
+                        .toList())
                 .join()
-                .map(ChangeMapper::findBranch)
-                .filter(branch -> userName.equals(branch.pullRequestAuthor()))
-                .isPresent();
+                .stream()
+                .filter(submission -> Optional.ofNullable(ChangeMapper.findBranch(submission))
+                        .filter(branch -> userName.equals(branch.pullRequestAuthor()))
+                        .isPresent())
+                .map(submission -> submission.spec().id())
+                .collect(Collectors.toSet());
     }
 }

@@ -3,22 +3,32 @@ package io.mergeq.coordinator.http;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.TextChecks;
+import io.mergeq.coordinator.auth.RepositoryRights.Level;
 import io.mergeq.coordinator.reporting.ChangeSearch;
+import io.mergeq.coordinator.reporting.QueueReporters;
 import java.time.Clock;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
 /** Searches the pending changes and the latest final ones. */
-record ChangeSearchRoutes(ReadExecutor reads, ChangeSearch search, Clock clock) {
+record ChangeSearchRoutes(QueueAccess access, ReadExecutor reads, QueueCache<QueueReporters> reporters, Clock clock) {
     private static final int DEFAULT_PAGE_SIZE = 100;
 
     void registerRoutes(ApiRouter router) {
-        var reader = reads.batchReads(
-                "search", (Set<ChangeSearch.Request> requests) -> search.searchChanges(requests, clock.millis()));
+        var reader = reads.batchGroupedReads(
+                "search",
+                (ChangeSearch search, Set<ChangeSearch.Request> requests) ->
+                        search.searchChanges(requests, clock.millis()));
         router.addRead(
                 "/v1/change-search",
-                call -> reader.apply(parseRequest(call)).thenApply(Optional::orElseThrow),
+                call -> reader.apply(
+                                reporters
+                                        .getValue(access.openBranchQueue(call, Level.READ))
+                                        .search(),
+                                parseRequest(call))
+                        .thenApply(Optional::orElseThrow),
+                "queue",
                 "query",
                 "target",
                 "state",

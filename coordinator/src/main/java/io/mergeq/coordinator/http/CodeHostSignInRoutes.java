@@ -18,7 +18,9 @@ import io.mergeq.coordinator.auth.SignInLinks;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -48,13 +50,17 @@ final class CodeHostSignInRoutes {
 
     /** Adds the routes if {@code config} has an OAuth application, and returns the sign-in form's providers. */
     static List<SignInMethods.Provider> registerRoutes(
-            RoutesConfig routes, CoordinatorConfig config, Authenticator authenticator, SignInLinks links) {
+            RoutesConfig routes,
+            CoordinatorConfig config,
+            Authenticator authenticator,
+            SignInLinks links,
+            Supplier<Map<String, CodeHostConfig>> codeHosts) {
         CodeHostConfig host =
                 config.repository().flatMap(RepositoryConfig::codeHost).orElse(null);
         if (host == null || host.signIn().isEmpty()) {
             return List.of();
         }
-        OAuthClient client = OAuthClient.create(host).orElseThrow();
+        OAuthClient client = OAuthClient.create(host, codeHosts).orElseThrow();
         CodeHostSignInRoutes handlers =
                 new CodeHostSignInRoutes(client, authenticator, links, SignInUrls.create(config, host.publicUrl()));
         routes.get("/auth/login", handlers::startAttempt);

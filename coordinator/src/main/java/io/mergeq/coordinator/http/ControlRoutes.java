@@ -1,26 +1,45 @@
 package io.mergeq.coordinator.http;
 
+import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ControlEndpoint;
 import io.mergeq.api.ControlEndpoint.BudgetRequest;
+import io.mergeq.api.ControlEndpoint.EndQuarantineRequest;
 import io.mergeq.api.ControlEndpoint.PauseRequest;
+import io.mergeq.api.ControlEndpoint.QuarantineRequest;
+import io.mergeq.api.ControlEndpoint.RollbackRequest;
 import io.mergeq.api.ControlEndpoint.UrgencyRequest;
 import io.mergeq.api.ControlPage;
-import io.mergeq.api.ErrorCode;
-import io.mergeq.api.QueueSummary;
-import io.mergeq.api.mapping.LogEventMapper;
+import io.mergeq.api.QueueNames;
+import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.auth.RepositoryRights.Level;
+import io.mergeq.coordinator.backup.RestoredQueue;
+import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.coordinator.storage.Page;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
+import io.mergeq.core.legacy.CommandVersions;
+import io.mergeq.core.model.LandingPause;
+import io.mergeq.core.model.MainlineRollback;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.state.QueueView;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /** Applies administrators' controls, and lists their uses. */
-record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
+record ControlRoutes(QueueService service, QueueAccess access, QueueRoutes queueRoutes) {
     private static final int DEFAULT_PAGE_SIZE = 100;
+    private static final int MAX_SCANNED_PAGE_COUNT = 20;
 
     void registerRoutes(ApiRouter router) {
         addControl(router, ControlEndpoint.PAUSE, call -> {
@@ -46,7 +65,25 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
                 ControlEndpoint.URGENCY,
                 call -> new Control.SetChangeUrgent(
                         call.getChangeId(), call.readBody(UrgencyRequest.class).urgent(), call.getUserName()));
-        router.addRead("/v1/controls", this::listControls, "cursor", "limit");
+        addControl(router, ControlEndpoint.ROLLBACK, call -> {
+            RollbackRequest request = call.readBody(RollbackRequest.class);
+            return new Control.ResolveRollback(
+                    request.remoteCommit(),
+                    StatusMapper.convertEnum(request.action(), MainlineRollback.Action.class),
+                    call.getUserName(),
+                    request.mainlineCommit());
+        });
+        addControl(router, ControlEndpoint.QUARANTINE, call -> {
+            QuarantineRequest request = call.readBody(QuarantineRequest.class);
+            return new Control.QuarantineTest(
+                    request.test(), request.untilMs(), Strings.nullToEmpty(request.reason()), call.getUserName());
+        });
+        addControl(
+                router,
+                ControlEndpoint.END_QUARANTINE,
+                call -> new Control.EndTestQuarantine(
+                        call.readBody(EndQuarantineRequest.class).test(), call.getUserName()));
+        router.addRead("/v1/controls", this::listControls, "queue", "cursor", "limit");
     }
 
     private void addControlWithoutBody(ApiRouter router, ControlEndpoint endpoint, Function<ApiCall, Control> parser) {
@@ -60,25 +97,101 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
         router.addPost(
                 endpoint.path,
                 call -> {
-                    if (!call.isAdministrator()) {
-                        throw new ApiException(
-                                ErrorCode.PERMISSION_DENIED,
-                                "controls require the role administrator, which user " + call.getUserName() + " lacks");
-                    }
-                    return applyControl(parser.apply(call), call.findLongParameter("control_version"));
+                    Control control = parser.apply(call);
+                    QueueTargets targets = openTargets(call, endpoint);
+                    long version = readVersion(call, service, isSafeToDelay(control));
+                    Commands.commitCommands(
+                            service,
+                            addressControl(control, targets).entrySet().stream()
+                                    .map(entry -> Command.InQueue.addressCommand(
+                                            entry.getKey(), new Command.ApplyControl(entry.getValue(), version)))
+                                    .toList());
+                    return queueRoutes.readSummary(call, targets.reported());
                 },
-                "control_version");
+                endpoint.hasQueueParameter()
+                        ? new String[] {"queue", "control_version"}
+                        : new String[] {"control_version"});
     }
 
-    private QueueSummary applyControl(Control control, @Nullable Long observedVersion) {
-        if (observedVersion == null && !isSafeToDelay(control)) {
+    /** The queues that get a control's command, and those that its response summarizes. */
+    private record QueueTargets(List<QueueName> addressed, QueueSelection reported) {
+        static QueueTargets forQueue(QueueName queue) {
+            return new QueueTargets(List.of(queue), new QueueSelection(queue.value(), List.of(queue)));
+        }
+    }
+
+    private QueueTargets openTargets(ApiCall call, ControlEndpoint endpoint) {
+        return switch (endpoint) {
+            case URGENCY ->
+                QueueTargets.forQueue(access.openQueueOf(call, call.getChangeId(), Level.ADMINISTER)
+                        .getName());
+            case ROLLBACK, QUARANTINE, END_QUARANTINE ->
+                QueueTargets.forQueue(
+                        access.openBranchQueue(call, Level.ADMINISTER).getName());
+            case BUDGET, DRAIN, UNDRAIN ->
+                QueueTargets.forQueue(access.openQueue(call, QueueName.DEFAULT, Level.ADMINISTER)
+                        .getName());
+            case PAUSE, RESUME -> {
+                List<QueueAccess.Grant> queues = access.openQueues(call, Level.ADMINISTER);
+                List<QueueName> names =
+                        queues.stream().map(QueueAccess.Grant::getName).toList();
+                QueueSelection selection = new QueueSelection(call.getQueueParameter(QueueNames.DEFAULT), names);
+                Set<QueueName> nameSet = Set.copyOf(names);
+                // The state machine passes a pattern's pause on to its queues.
+                yield new QueueTargets(
+                        queues.stream()
+                                .filter(queue -> queue.settings().parent() == null
+                                        || !nameSet.contains(queue.settings().parent()))
+                                .map(QueueAccess.Grant::getName)
+                                .toList(),
+                        selection);
+            }
+        };
+    }
+
+    /** Returns the control for each queue of {@code targets}. That of all queues leaves the pauses of single queues in place. */
+    private Map<QueueName, Control> addressControl(Control control, QueueTargets targets) {
+        if (!targets.reported().name().equals(QueueNames.ALL)) {
+            return Maps.toMap(targets.addressed(), queue -> control);
+        }
+        Set<QueueName> addressed = Set.copyOf(targets.addressed());
+        return service.readState(view -> {
+                    Map<QueueName, Control> controls = new LinkedHashMap<>();
+                    targets.reported().streamQueues(view.getCluster()).forEach(queue -> {
+                        if (control instanceof Control.ResumeLanding && hasOwnPauseOfEpoch(queue)) {
+                            controls.put(queue.getName(), control);
+                        } else if (addressed.contains(queue.getName())) {
+                            controls.put(
+                                    queue.getName(),
+                                    control instanceof Control.PauseLanding pause
+                                            ? CommandVersions.widenPause(pause, queue.getRulesVersion())
+                                            : new Control.ResumeLanding(control.actor(), /* allQueues= */ true));
+                        }
+                    });
+                    return controls;
+                })
+                .join();
+    }
+
+    /** Returns whether a restore or a recovery, and no operator, began the own pause of {@code queue}. */
+    private static boolean hasOwnPauseOfEpoch(QueueView queue) {
+        LandingPause pause = queue.getControls().pauses().own();
+        return pause != null
+                && List.of(RestoredQueue.ACTOR, Control.RequireConfirmation.RECOVERY_ACTOR)
+                        .contains(pause.actor());
+    }
+
+    /** Returns the parameter {@code control_version}, or the current version for a request that may omit it. */
+    static long readVersion(ApiCall call, QueueService service, boolean isSafeToDelay) {
+        Long observedVersion = call.findLongParameter("control_version");
+        if (observedVersion == null && !isSafeToDelay) {
             throw ApiException.forField(
                     "control_version",
                     "is required, so that a delayed request cannot undo a later one; read it from GET /v1/queue");
         }
-        long version = observedVersion == null ? readControlVersion() : observedVersion;
-        Commands.commitCommand(service, new Command.ApplyControl(control, version));
-        return queueRoutes.readSummary();
+        return observedVersion == null
+                ? service.readState(QueueView::getControlVersion).join()
+                : observedVersion;
     }
 
     /** These controls only stop work, so they stay a single request. */
@@ -90,15 +203,27 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
     private ControlPage listControls(ApiCall call) {
         int limit = call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_CHANGE_PAGE_SIZE);
 
-        Page<LoggedEvent> page = service.getHistory().listControlEvents(call.findLongParameter("cursor"), limit);
-        return new ControlPage(
-                page.items().stream()
-                        .map(logged -> LogEventMapper.toLogEntry(logged.timeMs(), logged.event(), service.getHistory()))
-                        .toList(),
-                page.nextCursor());
-    }
-
-    private long readControlVersion() {
-        return service.readState(queue -> queue.getControlVersion()).join();
+        Predicate<LoggedEvent> filter = access.selectEvents(
+                call, access.selectQueues(call, QueueNames.DEFAULT).name());
+        HistoryReader history = service.getHistory();
+        List<LogEntry> entries = new ArrayList<>();
+        Long cursor = call.findLongParameter("cursor");
+        for (int pageCount = 0; pageCount < MAX_SCANNED_PAGE_COUNT; pageCount++) {
+            Page<LoggedEvent> page =
+                    history.listControlEvents(cursor, pageCount == 0 ? limit + 1 : ApiLimits.MAX_CHANGE_PAGE_SIZE);
+            for (LoggedEvent logged : page.items()) {
+                if (filter.test(logged)) {
+                    if (entries.size() == limit) {
+                        return new ControlPage(entries, cursor);
+                    }
+                    entries.add(logged.toLogEntry(history));
+                }
+                cursor = logged.sequence();
+            }
+            if (page.nextCursor() == null) {
+                return new ControlPage(entries, null);
+            }
+        }
+        return new ControlPage(entries, cursor);
     }
 }

@@ -5,8 +5,8 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.EventPage;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.events.LogEntry;
-import io.mergeq.api.mapping.LogEventMapper;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.HistoryReader;
@@ -15,9 +15,11 @@ import io.mergeq.core.event.QueueEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Serves the event log from a cursor, which identifies the last event that the client has seen. */
-record EventRoutes(QueueService service, EventWatcher watcher) {
+record EventRoutes(QueueService service, QueueAccess access, EventWatcher watcher) {
     private static final int DEFAULT_PAGE_SIZE = 1_000;
     private static final int EVENTS_PER_READ = 100;
 
@@ -26,20 +28,36 @@ record EventRoutes(QueueService service, EventWatcher watcher) {
 
     private static final int CHARACTERS_PER_ELEMENT = 100;
 
+    /** Bounds the time of a request whose queues have few of the events. */
+    private static final int MAX_SCANNED_EVENT_COUNT = 20_000;
+
     void registerRoutes(ApiRouter router) {
-        router.addRead("/v1/events", this::getEvents, "cursor", "limit", "wait_ms");
+        router.addRead("/v1/events", this::getEvents, "queue", "cursor", "limit", "wait_ms");
     }
 
     private Object getEvents(ApiCall call) {
         int limit = call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_EVENT_PAGE_SIZE);
-        Duration wait = call.getWait();
+        long deadlineNanos = System.nanoTime() + call.getWait().toNanos();
+        String queues = access.selectQueues(call, QueueNames.DEFAULT).name();
         HistoryReader history = service.getHistory();
         long lastSequence = getLastSequence();
         long sequence = toSequence(call.getLongParameter(
                 "cursor", toCursor(history.getFirstEventSequence() - 1), 0, toCursor(lastSequence)));
-        return sequence < lastSequence || wait.isZero()
-                ? readPage(sequence, limit)
-                : new LongPoll(() -> watcher.awaitEventAfter(sequence, wait), () -> readPage(sequence, limit));
+        return pollEvents(() -> access.selectEvents(call, queues), sequence, limit, deadlineNanos);
+    }
+
+    /** Keeps waiting while the new events belong to other queues. */
+    private Object pollEvents(
+            Supplier<Predicate<LoggedEvent>> filters, long afterSequence, int limit, long deadlineNanos) {
+        long lastSequence = getLastSequence();
+        EventPage page = readPage(filters.get(), afterSequence, limit, MAX_PAGE_ELEMENT_COUNT);
+        long sequence = toSequence(page.nextCursor());
+        Duration wait = Duration.ofNanos(deadlineNanos - System.nanoTime());
+        return !page.events().isEmpty() || sequence < lastSequence || wait.toMillis() <= 0
+                ? page
+                : new LongPoll(
+                        () -> watcher.awaitEventAfter(sequence, wait),
+                        () -> pollEvents(filters, sequence, limit, deadlineNanos));
     }
 
     long toCursor(long sequence) {
@@ -63,27 +81,38 @@ record EventRoutes(QueueService service, EventWatcher watcher) {
         return service.getHistory().getLastEventSequence();
     }
 
-    EventPage readPage(long afterSequence, int limit) {
-        return readPage(afterSequence, limit, MAX_PAGE_ELEMENT_COUNT);
-    }
-
     /** Ends the page with the event that reaches {@code maxElementCount}. */
-    EventPage readPage(long afterSequence, int limit, int maxElementCount) {
+    EventPage readPage(Predicate<LoggedEvent> filter, long afterSequence, int limit, int maxElementCount) {
         try {
             HistoryReader history = service.getHistory();
-            long eventCount = Math.min(limit, history.getLastEventSequence() - afterSequence);
+            long endSequence =
+                    Math.min(history.getLastEventSequence(), afterSequence + Math.max(limit, MAX_SCANNED_EVENT_COUNT));
             List<LogEntry> entries = new ArrayList<>();
+            List<Long> sequences = new ArrayList<>();
             int elementCount = 0;
-            while (entries.size() < eventCount && elementCount < maxElementCount) {
-                int readCount = Math.min(EVENTS_PER_READ, limit - entries.size());
-                for (LoggedEvent logged : history.readEvents(afterSequence + entries.size(), readCount)) {
-                    if (elementCount < maxElementCount) {
-                        entries.add(LogEventMapper.toLogEntry(logged.timeMs(), logged.event(), history));
+            long sequence = afterSequence;
+            while (sequence < endSequence && entries.size() < limit && elementCount < maxElementCount) {
+                long skippedCount = sequence - afterSequence - entries.size();
+                int readCount = (int) Math.min(EVENTS_PER_READ, limit - entries.size() + skippedCount);
+                for (LoggedEvent logged : history.readEvents(sequence, readCount)) {
+                    if (entries.size() == limit || elementCount >= maxElementCount) {
+                        break;
+                    }
+                    sequence = logged.sequence();
+                    if (filter.test(logged)) {
+                        entries.add(logged.toLogEntry(history));
+                        sequences.add(sequence);
                         elementCount += countListElements(logged.event());
                     }
                 }
             }
-            return new EventPage(entries, toCursor(afterSequence + entries.size()));
+            boolean isConsecutive = sequence - afterSequence == entries.size();
+            return new EventPage(
+                    entries,
+                    isConsecutive
+                            ? null
+                            : sequences.stream().map(this::toCursor).toList(),
+                    toCursor(sequence));
         } catch (CursorExpiredException e) {
             throw createExpiryError(e);
         }

@@ -4,7 +4,9 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
-import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.EventPage;
+import io.mergeq.api.QueueNames;
+import io.mergeq.coordinator.storage.LoggedEvent;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,6 +20,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +57,7 @@ final class EventStreamRoutes implements AutoCloseable {
     }
 
     void registerRoutes(ApiRouter router) {
-        router.addGet("/v1/events/stream", this::openStream, "cursor");
+        router.addGet("/v1/events/stream", this::openStream, "queue", "cursor");
     }
 
     @Override
@@ -63,13 +67,14 @@ final class EventStreamRoutes implements AutoCloseable {
 
     private StreamingResponse openStream(ApiCall call) {
         long lastCursor = events.toCursor(readLastSequence().join());
+        String queues = events.access().selectQueues(call, QueueNames.DEFAULT).name();
         long sequence = events.toSequence(call.getLongHeader(
                 "Last-Event-ID", call.getLongParameter("cursor", lastCursor, 0, lastCursor), 0, lastCursor));
         // An expired cursor is refused before the response starts.
-        events.readPage(sequence, 1);
+        events.readPage(event -> true, sequence, 1, 1);
         return response -> {
             try {
-                return CompletableFuture.runAsync(() -> writeStream(call, sequence, response), executor);
+                return CompletableFuture.runAsync(() -> writeStream(call, queues, sequence, response), executor);
             } catch (RejectedExecutionException e) {
                 throw new ApiException(
                         ErrorCode.OVERLOADED,
@@ -78,7 +83,7 @@ final class EventStreamRoutes implements AutoCloseable {
         };
     }
 
-    private void writeStream(ApiCall call, long firstSequence, HttpServletResponse response) {
+    private void writeStream(ApiCall call, String queues, long firstSequence, HttpServletResponse response) {
         response.setContentType("text/event-stream");
         response.setHeader("Cache-Control", "no-store");
         response.setHeader("X-Content-Type-Options", "nosniff");
@@ -89,7 +94,8 @@ final class EventStreamRoutes implements AutoCloseable {
                 // The id lets a client that has received no event resume without a gap.
                 writeMessage(output, ": heartbeat\nid: " + events.toCursor(sequence));
                 output.flush();
-                sequence = writeEventsUntilHeartbeat(output, sequence);
+                sequence =
+                        writeEventsUntilHeartbeat(() -> events.access().selectEvents(call, queues), output, sequence);
                 // The stream ends for a removed user, and on a coordinator without a quorum, which gets no events.
                 call.authenticateUser();
                 readLastSequence().get();
@@ -101,7 +107,8 @@ final class EventStreamRoutes implements AutoCloseable {
         }
     }
 
-    private long writeEventsUntilHeartbeat(OutputStream output, long firstSequence)
+    private long writeEventsUntilHeartbeat(
+            Supplier<Predicate<LoggedEvent>> filters, OutputStream output, long firstSequence)
             throws IOException, InterruptedException, ExecutionException {
         long deadlineNanos = System.nanoTime() + HEARTBEAT_INTERVAL.toNanos();
         long sequence = firstSequence;
@@ -109,7 +116,7 @@ final class EventStreamRoutes implements AutoCloseable {
                 !remaining.isNegative();
                 remaining = Duration.ofNanos(deadlineNanos - System.nanoTime())) {
             events.watcher().awaitEventAfter(sequence, remaining).get();
-            EncodedPage page = readPage(sequence);
+            EncodedPage page = readPage(filters.get(), sequence);
             if (!events.service().isStateVerified()) {
                 throw new IOException("the local events may differ from a majority's");
             }
@@ -130,17 +137,18 @@ final class EventStreamRoutes implements AutoCloseable {
         return reads.runLinearizableRead(events::getLastSequence);
     }
 
-    private EncodedPage readPage(long afterSequence) throws InterruptedException, ExecutionException {
+    private EncodedPage readPage(Predicate<LoggedEvent> filter, long afterSequence)
+            throws InterruptedException, ExecutionException {
         return reads.runLocalRead(() -> {
                     StringBuilder text = new StringBuilder();
-                    long sequence = afterSequence;
-                    for (LogEntry entry : events.readPage(afterSequence, PAGE_SIZE, MAX_PAGE_ELEMENT_COUNT)
-                            .events()) {
-                        text.append("id: " + events.toCursor(++sequence) + "\ndata: ")
-                                .append(ApiJson.formatJson(entry))
+                    EventPage page = events.readPage(filter, afterSequence, PAGE_SIZE, MAX_PAGE_ELEMENT_COUNT);
+                    for (int index = 0; index < page.events().size(); index++) {
+                        text.append("id: " + page.getCursor(index) + "\ndata: ")
+                                .append(ApiJson.formatJson(page.events().get(index)))
                                 .append("\n\n");
                     }
-                    return new EncodedPage(text.toString().getBytes(StandardCharsets.UTF_8), sequence);
+                    return new EncodedPage(
+                            text.toString().getBytes(StandardCharsets.UTF_8), events.toSequence(page.nextCursor()));
                 })
                 .get();
     }

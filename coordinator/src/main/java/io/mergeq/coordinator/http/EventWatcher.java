@@ -8,7 +8,7 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

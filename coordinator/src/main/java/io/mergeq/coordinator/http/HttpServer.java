@@ -4,34 +4,28 @@ import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import io.javalin.Javalin;
 import io.javalin.config.RoutesConfig;
-import io.mergeq.api.ShadowReport;
 import io.mergeq.api.UserDetail;
 import io.mergeq.api.openapi.OpenApiDocument;
-import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
-import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.coordinator.RepositoryServices;
 import io.mergeq.coordinator.auth.Authenticator;
 import io.mergeq.coordinator.auth.SessionRevocations;
 import io.mergeq.coordinator.auth.SignInLinks;
 import io.mergeq.coordinator.backup.BackupWriter;
 import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.logs.BuildLogReader;
+import io.mergeq.coordinator.logs.BuildTestStore;
 import io.mergeq.coordinator.monitoring.QueueMonitor;
-import io.mergeq.coordinator.reporting.ChangeExplainer;
-import io.mergeq.coordinator.reporting.ChangeSearch;
-import io.mergeq.coordinator.reporting.RecentOutcomes;
-import io.mergeq.coordinator.reporting.StatisticsReporter;
-import io.mergeq.coordinator.shadow.ShadowReporter;
-import io.mergeq.coordinator.submission.BranchService;
+import io.mergeq.coordinator.queues.QueueDirectory;
+import io.mergeq.coordinator.reporting.MainlineCheckTimes;
+import io.mergeq.coordinator.reporting.QueueDescriber;
+import io.mergeq.coordinator.reporting.QueueReporters;
 import io.mergeq.coordinator.submission.PendingChangeLimit;
+import io.mergeq.git.PushAccessCheck;
 import io.mergeq.replication.MembershipService;
 import java.time.Clock;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.NetworkConnector;
@@ -44,7 +38,9 @@ public final class HttpServer implements AutoCloseable {
     private final QueueMonitor monitor;
     private final EventStreamRoutes eventStreams;
     private final ReadExecutor reads;
+    private final QueueAccess access;
     private final BuildLogRoutes logRoutes;
+    private final BuildTestRoutes testRoutes;
     private final Javalin javalin;
 
     private HttpServer(
@@ -52,19 +48,23 @@ public final class HttpServer implements AutoCloseable {
             QueueService service,
             MembershipService members,
             BuildLogReader logs,
+            BuildTestStore tests,
             SessionRevocations revocations,
             ClusterHealth health,
-            Optional<RepositoryServices> repository) {
+            QueueDirectory queues) {
         this.health = health;
         watcher = EventWatcher.start(service);
         reads = new ReadExecutor(service);
+        access = new QueueAccess(service, queues);
         monitor = QueueMonitor.start(service, health, Clock.systemUTC());
-        eventStreams = new EventStreamRoutes(new EventRoutes(service, watcher), reads);
-        logRoutes = new BuildLogRoutes(logs, reads);
+        monitor.addMetrics(queues.getMetrics());
+        eventStreams = new EventStreamRoutes(new EventRoutes(service, access, watcher), reads);
+        logRoutes = new BuildLogRoutes(logs, reads, access);
+        testRoutes = new BuildTestRoutes(service, access, tests);
         javalin = Javalin.create(settings -> {
             ServerSettings.configureServer(settings, config);
             WebPage.registerFiles(settings);
-            registerRoutes(settings.routes, config, service, members, revocations, repository);
+            registerRoutes(settings.routes, config, service, members, revocations, queues);
         });
     }
 
@@ -74,10 +74,11 @@ public final class HttpServer implements AutoCloseable {
             QueueService service,
             MembershipService members,
             BuildLogReader logs,
+            BuildTestStore tests,
             SessionRevocations revocations,
             ClusterHealth health,
-            Optional<RepositoryServices> repository) {
-        HttpServer server = new HttpServer(config, service, members, logs, revocations, health, repository);
+            QueueDirectory queues) {
+        HttpServer server = new HttpServer(config, service, members, logs, tests, revocations, health, queues);
         try {
             server.javalin.start();
         } catch (RuntimeException e) {
@@ -127,9 +128,9 @@ public final class HttpServer implements AutoCloseable {
             QueueService service,
             MembershipService members,
             SessionRevocations revocations,
-            Optional<RepositoryServices> repository) {
+            QueueDirectory queues) {
         Clock clock = Clock.systemUTC();
-        Authenticator authenticator = new Authenticator(config, revocations, clock);
+        Authenticator authenticator = new Authenticator(config, revocations, clock, queues::listCodeHosts);
         ApiRouter router = new ApiRouter(
                 routes,
                 authenticator,
@@ -142,15 +143,13 @@ public final class HttpServer implements AutoCloseable {
                         peers,
                         authenticator,
                         links,
-                        CodeHostSignInRoutes.registerRoutes(routes, config, authenticator, links))
+                        CodeHostSignInRoutes.registerRoutes(
+                                routes, config, authenticator, links, queues::listCodeHosts))
                 .registerRoutes(router);
-        Optional<CodeHostConfig> codeHost = config.repository().flatMap(RepositoryConfig::codeHost);
-        Optional<BranchService> branches = repository.map(RepositoryServices::branches);
-        repository
-                .flatMap(RepositoryServices::pullRequests)
-                .ifPresent(pullRequests -> new WebhookRoutes(
-                                peers, codeHost.orElseThrow(), service, pullRequests::acceptHint)
-                        .registerRoutes(routes));
+        if (config.repository().isPresent()) {
+            new WebhookRoutes(peers, service, queues).registerRoutes(routes);
+        }
+        router.setChangeRouteCheck(queues::requireCurrentState);
         new HealthRoutes(service).registerRoutes(routes);
         routes.get(
                 "/metrics",
@@ -158,30 +157,39 @@ public final class HttpServer implements AutoCloseable {
         Supplier<Object> openApi = Suppliers.memoize(OpenApiDocument::createDocument);
         routes.get("/openapi.json", context -> Responses.writeJson(context, openApi.get()));
 
-        PendingChangeLimit pendingLimit = PendingChangeLimit.create(service, config.limits());
-        new SubmissionRoutes(service, pendingLimit, branches.isPresent()).registerRoutes(router);
-        new BranchRoutes(pendingLimit, branches, codeHost).registerRoutes(router);
+        var pendingLimits = new QueueCache<>(service, queue -> PendingChangeLimit.create(queue, config.limits()));
+        new SubmissionRoutes(access, pendingLimits, config.repository().isPresent()).registerRoutes(router);
+        new BranchRoutes(access, pendingLimits, queues).registerRoutes(router);
+        new ConfirmationRoutes(access).registerRoutes(router);
+        new CiCheckRoutes(service, access).registerRoutes(router);
+        new CiTrialRoutes(access).registerRoutes(router);
+        new CiRunRoutes(access).registerRoutes(router);
 
-        RecentOutcomes outcomes = new RecentOutcomes(service::getHistory);
-        new ChangeRoutes(service, reads, watcher, new ChangeExplainer(service, health, outcomes, clock))
-                .registerRoutes(router);
-        new ChangeListRoutes(service).registerRoutes(router);
-        new ChangeSearchRoutes(reads, new ChangeSearch(service, outcomes), clock).registerRoutes(router);
+        MainlineCheckTimes checkTimes = new MainlineCheckTimes();
+        var reporters = new QueueCache<>(service, queue -> QueueReporters.create(queue, health, checkTimes, clock));
+        new ChangeRoutes(access, reads, watcher, reporters).registerRoutes(router);
+        new ChangeListRoutes(service, access).registerRoutes(router);
+        new ChangeSearchRoutes(access, reads, reporters, clock).registerRoutes(router);
         logRoutes.registerRoutes(router);
-        new StatisticsRoutes(reads, new StatisticsReporter(service, outcomes)).registerRoutes(router);
+        testRoutes.registerRoutes(router);
+        new StatisticsRoutes(service, access, reads, reporters).registerRoutes(router);
 
-        Supplier<CompletableFuture<ShadowReport>> shadowReport =
-                reads.shareRead("shadow-report", new ShadowReporter(service)::computeReport);
-        router.addRead("/v1/shadow-report", call -> shadowReport.get());
-
-        QueueRoutes queueRoutes = new QueueRoutes(service, reads, monitor, health);
+        QueueRoutes queueRoutes = new QueueRoutes(service, access, reads, monitor, health);
         queueRoutes.registerRoutes(router);
-        new ControlRoutes(service, queueRoutes).registerRoutes(router);
-        new EventRoutes(service, watcher).registerRoutes(router);
+        new QueueSettingsRoutes(
+                        service,
+                        access,
+                        reads,
+                        queues,
+                        new QueueDescriber(
+                                config.repository().map(own -> PushAccessCheck.removeCredentials(own.url())), health))
+                .registerRoutes(router);
+        new ControlRoutes(service, access, queueRoutes).registerRoutes(router);
+        new EventRoutes(service, access, watcher).registerRoutes(router);
         eventStreams.registerRoutes(router);
         new CoordinatorRoutes(peers).registerRoutes(router);
         new MembershipRoutes(members, peers).registerRoutes(router);
-        new BackupRoutes(new BackupWriter(service, config)).registerRoutes(router);
+        new BackupRoutes(new BackupWriter(service, config), access).registerRoutes(router);
         router.addGet("/v1/user", call -> new UserDetail(call.getUserName(), call.isAdministrator()));
     }
 }

@@ -37,10 +37,7 @@ record MembershipRoutes(MembershipService members, PeerDirectory peers) {
 
     private static void addRoute(ApiRouter router, String path, ApiRouter.Handler handler) {
         router.addPost(path, call -> {
-            if (!call.isAdministrator()) {
-                throw new ApiException(
-                        ErrorCode.PERMISSION_DENIED, "only an administrator may change the coordinators");
-            }
+            call.requireAdministrator("change the coordinators");
             call.checkParameters();
             try {
                 return handler.handleCall(call);
@@ -88,6 +85,7 @@ record MembershipRoutes(MembershipService members, PeerDirectory peers) {
                                 + Instant.ofEpochMilli(timeMs) + " or later, is lost.")
                         .orElse(
                                 "Any request or verdict may be lost, and the queue may start empty; consider restoring a backup instead.")
-                + " If changes are pending, landing is paused: repeat the lost cancellations, and run mergeq resume.";
+                + " If changes are pending, they are held and landing is paused: repeat the lost cancellations,"
+                + " run mergeq confirm for the other changes, and then mergeq resume; with several queues, pass --all-queues to both.";
     }
 }

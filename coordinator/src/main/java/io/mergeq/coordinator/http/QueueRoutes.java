@@ -1,42 +1,67 @@
 package io.mergeq.coordinator.http;
 
+import com.google.common.collect.Maps;
 import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.FaultStatus;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.QueueSummary;
+import io.mergeq.api.mapping.QueueMapper;
 import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.config.Labels;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.monitoring.QueueMonitor;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.ClusterLedger;
+import io.mergeq.core.state.ClusterView;
+import io.mergeq.core.state.QueueView;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Summarizes the queue and the cluster. */
-record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monitor, ClusterHealth health) {
+/** Summarizes queues and the cluster. */
+record QueueRoutes(
+        QueueService service, QueueAccess access, ReadExecutor reads, QueueMonitor monitor, ClusterHealth health) {
+
+    private record Subject(QueueSelection selection, int readableCount) {}
 
     void registerRoutes(ApiRouter router) {
         // Only the state thread has the event cursor that belongs to a state.
-        Supplier<CompletableFuture<QueueSummary>> summary = reads.shareRead("queue", this::readSummary);
-        router.addRead("/v1/queue", call -> summary.get());
+        var summaries = reads.batchGroupedReads(
+                "queue",
+                (QueueService cluster, Set<Subject> subjects) -> cluster.readState(
+                                queue -> Maps.toMap(subjects, subject -> summarizeQueues(queue.getCluster(), subject)))
+                        .join());
+        router.addRead(
+                "/v1/queue",
+                call -> summaries
+                        .apply(service, createSubject(call, access.selectQueues(call, QueueNames.DEFAULT)))
+                        .thenApply(Optional::orElseThrow),
+                "queue");
         router.addRead("/v1/cluster", call -> readClusterStatus());
     }
 
-    QueueSummary readSummary() {
-        return service.readState(queue -> summarizeQueue(queue)).join();
+    QueueSummary readSummary(ApiCall call, QueueSelection selection) {
+        Subject subject = createSubject(call, selection);
+        return service.readState(queue -> summarizeQueues(queue.getCluster(), subject))
+                .join();
+    }
+
+    private Subject createSubject(ApiCall call, QueueSelection selection) {
+        return new Subject(selection, access.countReadableQueues(call));
     }
 
     private ClusterStatus readClusterStatus() {
         record Workers(List<ClusterStatus.WorkerStatus> sessions, List<String> drainedNames) {}
         Workers workers = service.readCopy((queue, submissions) -> new Workers(
-                        listWorkers(queue), List.copyOf(queue.getLedger().getDrainedWorkers())))
+                        listWorkers(queue.getCluster()),
+                        List.copyOf(queue.getLedger().getCluster().getDrainedWorkers())))
                 .join();
         Set<String> connectedNames = workers.sessions().stream()
                 .map(ClusterStatus.WorkerStatus::name)
@@ -50,48 +75,70 @@ record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monito
                         .toList());
     }
 
-    private QueueSummary summarizeQueue(QueueView queue) {
-        SlotLedger ledger = queue.getLedger();
+    private QueueSummary summarizeQueues(ClusterView cluster, Subject subject) {
+        QueueSelection selection = subject.selection();
+        List<QueueView> queues = selection.streamQueues(cluster).toList();
+        Optional<QueueView> named = queues.stream()
+                .filter(queue -> queue.getName().value().equals(selection.name()))
+                .findAny();
+        Set<String> names = selection.queues().stream().map(QueueName::value).collect(Collectors.toSet());
+        ClusterLedger ledger = cluster.getLedger();
         List<WorkerSession> sessions = ledger.getSessions();
-        int runningCount = ledger.countRunningBuilds();
         return new QueueSummary(
-                queue.getTimeMs(),
-                queue.countPendingAndHeldChanges(),
-                queue.getFinalCount(FinalState.LANDED),
-                queue.getFinalCount(FinalState.FAILED),
-                queue.getFinalCount(FinalState.CANCELLED),
+                selection.name(),
+                cluster.getRulesVersion() < RulesVersion.V5 ? null : subject.readableCount(),
+                queues.stream()
+                        .mapToInt(queue -> queue.getLedger().countChargedSlots())
+                        .sum(),
+                cluster.getTimeMs(),
+                queues.stream().mapToInt(QueueView::countPendingAndHeldChanges).sum(),
+                queues.stream().mapToInt(QueueMapper::countUnconfirmedChanges).sum(),
+                countFinalChanges(queues, FinalState.LANDED),
+                countFinalChanges(queues, FinalState.FAILED),
+                countFinalChanges(queues, FinalState.CANCELLED),
                 ledger.getBudget(),
                 ledger.getEffectiveBudget(),
-                queue.getControlVersion(),
-                runningCount,
-                ledger.countChargedSlots() - runningCount,
+                cluster.getControlVersion(),
+                ledger.countRuns(BuildState.RUNNING),
+                ledger.countRuns(BuildState.CANCELLING),
                 (int) sessions.stream()
                         .filter(session -> !session.isUnclaimed())
                         .count(),
-                StatusMapper.indexQuarantines(queue.getAttribution()).size(),
+                StatusMapper.indexQuarantines(cluster).size(),
                 sessions.stream().mapToLong(WorkerSession::slotCount).sum(),
                 ledger.streamActiveSessions()
                         .mapToLong(WorkerSession::slotCount)
                         .sum(),
-                StatusMapper.fromPause(queue.getLandingPause()),
-                StatusMapper.fromMainline(queue.getMainline()),
-                StatusMapper.fromOutage(queue.getAttribution().getOutage()),
-                health.listProblems(),
+                queues.stream().anyMatch(queue -> queue.getLedger().getJobs().usesTeamCi()) ? true : null,
+                named.map(queue -> StatusMapper.fromPause(queue.getLandingPause()))
+                        .orElse(null),
+                named.map(queue -> StatusMapper.fromMainline(queue.getMainline()))
+                        .orElse(null),
+                named.map(queue ->
+                                StatusMapper.fromOutage(queue.getAttribution().getOutage()))
+                        .orElse(null),
+                health.listProblems().stream()
+                        .filter(problem -> problem.queue() == null || names.contains(problem.queue()))
+                        .toList(),
                 service.getHistory()
                         .getEventCursors()
                         .toCursor(service.getHistory().getLastEventSequence()));
     }
 
-    private static List<ClusterStatus.WorkerStatus> listWorkers(QueueView queue) {
-        SlotLedger ledger = queue.getLedger();
+    private static long countFinalChanges(List<QueueView> queues, FinalState state) {
+        return queues.stream().mapToLong(queue -> queue.getFinalCount(state)).sum();
+    }
+
+    private static List<ClusterStatus.WorkerStatus> listWorkers(ClusterView cluster) {
+        ClusterLedger ledger = cluster.getLedger();
         Set<String> drainedWorkers = ledger.getDrainedWorkers();
-        Map<String, FaultStatus> quarantines = StatusMapper.indexQuarantines(queue.getAttribution());
+        Map<String, FaultStatus> quarantines = StatusMapper.indexQuarantines(cluster);
         return ledger.getSessions().stream()
                 .filter(session -> !session.isUnclaimed())
                 .map(session -> new ClusterStatus.WorkerStatus(
                         session.workerName(),
                         session.slotCount(),
-                        ledger.getSessionBuilds(session.id()).size(),
+                        ledger.getSessionRuns(session.id()).size(),
                         session.suspected(),
                         drainedWorkers.contains(session.workerName()),
                         quarantines.get(session.workerName()),

@@ -5,21 +5,26 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.QueueView;
+import io.mergeq.core.state.QueueView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Runs reads so that no number of them delays a write. They share quorum confirmations, hold no thread while they wait,
@@ -64,12 +69,33 @@ final class ReadExecutor implements AutoCloseable {
                 "barrier", () -> service.readState(QueueView::getTimeMs).join());
     }
 
-    /** Returns a function that reads one key in a {@link BatchedRead}. Call it only before the server starts. */
-    <K, V> Function<K, CompletableFuture<Optional<V>>> batchReads(String name, Function<Set<K>, Map<K, V>> loader) {
-        return startBatchedRead(name, loader.andThen(values -> key -> Optional.ofNullable(values.get(key))));
+    /**
+     * Returns a function that reads one key in a {@link BatchedRead}, with one call of {@code loader} for each group of keys, such as those of
+     * one queue. Its {@link ApiException} fails only that group. Call this method only before the server starts.
+     */
+    <G, K, V> BiFunction<G, K, CompletableFuture<Optional<V>>> batchGroupedReads(
+            String name, BiFunction<G, Set<K>, Map<K, V>> loader) {
+        Function<Map.Entry<G, K>, CompletableFuture<Supplier<Optional<V>>>> reader =
+                startBatchedRead(name, requests -> {
+                    Map<G, Supplier<Map<K, V>>> results = new HashMap<>();
+                    requests.stream()
+                            .collect(Collectors.groupingBy(
+                                    Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toSet())))
+                            .forEach((group, keys) -> results.put(group, loadGroup(() -> loader.apply(group, keys))));
+                    return request -> () -> Optional.ofNullable(Objects.requireNonNull(results.get(request.getKey()))
+                            .get()
+                            .get(request.getValue()));
+                });
+        return (group, key) -> reader.apply(Map.entry(group, key)).thenApply(Supplier::get);
     }
 
-    /** Like {@link #batchReads}, for a read without a key. */
+    /** Like {@link #batchGroupedReads}, for groups with one value. */
+    <G, V> Function<G, CompletableFuture<V>> shareReads(String name, Function<G, V> loader) {
+        var reader = batchGroupedReads(name, (G group, Set<String> keys) -> Map.of(name, loader.apply(group)));
+        return group -> reader.apply(group, name).thenApply(Optional::orElseThrow);
+    }
+
+    /** Like {@link #shareReads}, for a single value. */
     <V> Supplier<CompletableFuture<V>> shareRead(String name, Supplier<V> loader) {
         Function<String, CompletableFuture<V>> reader = startBatchedRead(name, keys -> {
             V value = loader.get();
@@ -108,6 +134,12 @@ final class ReadExecutor implements AutoCloseable {
                 .thenComposeAsync(body -> writeBody(context, Responses.encodeJson(body)), readThreads));
     }
 
+    /** Like {@link #serveRead}, for a text of bounded size. */
+    CompletableFuture<Void> serveText(Context context, String contentType, Supplier<String> read) {
+        return reads.runWithPermit(() -> runLinearizableRead(read)
+                .thenAccept(text -> context.contentType(contentType).result(text)));
+    }
+
     ResponseMemory getResponseMemory() {
         return responseMemory;
     }
@@ -143,6 +175,21 @@ final class ReadExecutor implements AutoCloseable {
         BatchedRead<K, V> read = new BatchedRead<>("http-" + name, loader);
         batchedReads.add(read);
         return read::readValue;
+    }
+
+    /** Returns the result of {@code loader}, or a supplier that throws its {@link ApiException}. */
+    private static <T> Supplier<T> loadGroup(Supplier<T> loader) {
+        try {
+            T value = loader.get();
+            return () -> value;
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof ApiException) {
+                return () -> {
+                    throw e;
+                };
+            }
+            throw e;
+        }
     }
 
     private CompletableFuture<Object> resolveBody(Object result) {

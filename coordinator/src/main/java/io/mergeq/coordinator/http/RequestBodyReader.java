@@ -71,6 +71,14 @@ final class RequestBodyReader {
         return readBody(context, type, "");
     }
 
+    byte[] readRawBody(Context context) {
+        try {
+            return readBytes(context);
+        } catch (IOException e) {
+            throw createReadError(e);
+        }
+    }
+
     void requireNoFields(Context context) {
         readBody(context, NoFields.class, "{}");
     }
@@ -96,7 +104,7 @@ final class RequestBodyReader {
             throw new ApiException(
                     ErrorCode.INVALID_REQUEST, "invalid JSON" + position + ": " + JsonErrors.describeSyntaxError(e));
         } catch (IOException e) {
-            throw new ApiException(ErrorCode.INVALID_REQUEST, "cannot read the request body: " + e.getMessage());
+            throw createReadError(e);
         }
     }
 
@@ -202,6 +210,10 @@ final class RequestBodyReader {
 
     private static ApiException createUnknownFieldError(String path) {
         return ApiException.forField(path, "is not a known field");
+    }
+
+    private static ApiException createReadError(IOException error) {
+        return new ApiException(ErrorCode.INVALID_REQUEST, "cannot read the request body: " + error.getMessage());
     }
 
     private static ApiException createDocumentError() {

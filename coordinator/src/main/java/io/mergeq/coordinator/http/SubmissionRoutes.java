@@ -10,14 +10,16 @@ import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
 import io.mergeq.api.mapping.SimulationPayloads;
+import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.auth.RepositoryRights.Level;
 import io.mergeq.coordinator.submission.PendingChangeLimit;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.Submission;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,30 +27,35 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
-/** Accepts changes. */
-record SubmissionRoutes(QueueService service, PendingChangeLimit pendingLimit, boolean hasRepository) {
+/** Accepts changes. A repeated submission confirms its change. */
+record SubmissionRoutes(QueueAccess access, QueueCache<PendingChangeLimit> pendingLimits, boolean hasRepository) {
 
     /** Above the default size of a request. */
     private static final int MAX_PART_CHARS = 5 << 20;
 
     void registerRoutes(ApiRouter router) {
-        router.addPost("/v1/changes", this::submitChange);
-        router.addPost("/v1/change-batches", this::submitBatch);
+        router.addPost("/v1/changes", this::submitChange, "queue");
+        router.addPost("/v1/change-batches", this::submitBatch, "queue");
     }
 
     private SubmitResponse submitChange(ApiCall call) {
         requireSimulatedCluster();
+        QueueAccess.Grant queue = access.openBranchQueue(call, Level.SUBMIT);
         SubmitRequest request = call.readBody(SubmitRequest.class);
         checkTargets(request);
         Submission submission = createSubmission(request, call.getUserName());
-        pendingLimit.admitSubmissions(List.of(submission));
-        Commands.commitCommand(service, new Command.SubmitChange(submission));
+        pendingLimits.getValue(queue).admitSubmissions(List.of(submission));
+        Commands.commitCommand(queue.service(), new Command.SubmitChange(submission));
+        ConfirmationRoutes.createConfirmer(queue, call)
+                .confirmChanges(List.of(submission.spec().id()));
         return new SubmitResponse(request.id());
     }
 
     private BatchSubmitResponse submitBatch(ApiCall call) {
         requireSimulatedCluster();
+        QueueAccess.Grant queue = access.openBranchQueue(call, Level.SUBMIT);
         List<Submission> submissions = new ArrayList<>();
         for (SubmitRequest request : call.readBody(BatchSubmitRequest.class).changes()) {
             try {
@@ -58,8 +65,13 @@ record SubmissionRoutes(QueueService service, PendingChangeLimit pendingLimit, b
                 throw e.withFieldPrefix("changes[" + submissions.size() + "].");
             }
         }
-        pendingLimit.admitSubmissions(submissions);
-        List<Optional<Rejection>> rejections = commitBatch(submissions);
+        pendingLimits.getValue(queue).admitSubmissions(submissions);
+        List<Optional<Rejection>> rejections = commitBatch(queue.service(), submissions);
+        ConfirmationRoutes.createConfirmer(queue, call)
+                .confirmChanges(IntStream.range(0, submissions.size())
+                        .filter(index -> rejections.get(index).isEmpty())
+                        .mapToObj(index -> submissions.get(index).spec().id())
+                        .toList());
         return new BatchSubmitResponse(Streams.zip(
                         submissions.stream().map(submission -> submission.spec().id()),
                         rejections.stream(),
@@ -73,7 +85,7 @@ record SubmissionRoutes(QueueService service, PendingChangeLimit pendingLimit, b
     }
 
     /** The leader refuses the new changes of a part together. Later parts may need them as parents, so they share that refusal. */
-    private List<Optional<Rejection>> commitBatch(List<Submission> submissions) {
+    private static List<Optional<Rejection>> commitBatch(QueueService service, List<Submission> submissions) {
         List<Optional<Rejection>> rejections = new ArrayList<>();
         for (List<Command> part : splitBatch(submissions)) {
             List<Optional<Rejection>> results = service.executeCommands(part).join();
@@ -135,12 +147,13 @@ record SubmissionRoutes(QueueService service, PendingChangeLimit pendingLimit, b
                 Objects.requireNonNullElse(request.title(), ""),
                 request.targets(),
                 request.linesChanged(),
-                parent == null ? null : new ChangeId(parent));
+                parent == null ? null : new ChangeId(parent),
+                StatusMapper.toPriority(request.priority()));
         Payload payload = SimulationPayloads.toPayload(request.simulation());
         return new Submission(spec, payload, submitter, computeDigest(spec, payload));
     }
 
-    /** Hashes the content with defaults applied and targets sorted. Digests are stored, so the form must not change. */
+    /** Hashes the content with defaults applied and targets sorted. Digests are stored, so the form must not change. A repetition keeps the first priority. */
     private static String computeDigest(ChangeSpec spec, Payload payload) {
         List<Object> content = List.of(
                 spec.author(),

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.mergeq.config.Token;
 import io.mergeq.config.Values;
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

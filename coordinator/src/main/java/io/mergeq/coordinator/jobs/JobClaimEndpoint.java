@@ -10,9 +10,9 @@ import io.mergeq.config.WorkerCredential;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.rpc.WorkerAuthenticator;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.JobClaim;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.model.JobClaim;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.WorkerSession;
 import io.mergeq.protocol.session.JobClaimProto;
 import io.mergeq.protocol.session.JobClaimServiceGrpc;
 import java.util.List;
@@ -62,8 +62,11 @@ public final class JobClaimEndpoint extends JobClaimServiceGrpc.JobClaimServiceI
     private void requireLabels(SessionId id, List<String> labels) {
         List<String> expected = service.readState(queue -> Optional.ofNullable(
                                 queue.getLedger().findSession(id))
-                        .filter(session ->
-                                !queue.getLedger().getJobs().getRequiredJobs().isEmpty())
+                        .filter(session -> queue.getCluster().getQueues().stream()
+                                .anyMatch(other -> !other.getLedger()
+                                        .getJobs()
+                                        .getRequiredJobs()
+                                        .isEmpty()))
                         .map(WorkerSession::labels)
                         .orElse(List.of()))
                 .join();

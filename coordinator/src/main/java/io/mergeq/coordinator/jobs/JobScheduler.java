@@ -9,15 +9,16 @@ import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.WorkerCredential;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.ServiceUnavailableException;
+import io.mergeq.coordinator.WriteGate;
 import io.mergeq.coordinator.health.ClusterHealth;
-import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.JobClaim;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.JobClaim;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.loop.PeriodicTask;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,7 +39,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** While this coordinator leads, keeps the right number of job sessions open, and launches their jobs. */
+/** While this coordinator leads and the {@link WriteGate} is open, keeps the right number of job sessions open, and launches their jobs. */
 public final class JobScheduler implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(JobScheduler.class);
     private static final long STEP_INTERVAL_MS = 200;
@@ -53,6 +54,7 @@ public final class JobScheduler implements AutoCloseable {
     private final ScheduledExecutorService stepThread = Executors.newSingleThreadScheduledExecutor(threadFactory);
     private final ExecutorService launchThreads = Executors.newCachedThreadPool(threadFactory);
     private final QueueService service;
+    private final WriteGate gate;
     private final long leaseMs;
     private final int maxJobCount;
     private final List<Platform> platforms = new ArrayList<>();
@@ -60,8 +62,10 @@ public final class JobScheduler implements AutoCloseable {
     /** The jobs with one set of labels. A platform that only an earlier configuration had has no {@code tracker}. */
     private record Platform(String namePrefix, List<String> labels, Optional<LaunchTracker> tracker) {}
 
-    private JobScheduler(CoordinatorConfig config, Optional<LauncherConfig> launcher, QueueService service) {
+    private JobScheduler(
+            CoordinatorConfig config, Optional<LauncherConfig> launcher, QueueService service, WriteGate gate) {
         this.service = service;
+        this.gate = launcher.isPresent() ? gate : WriteGate.OPEN;
         this.leaseMs = config.timings().leaseDuration().toMillis();
         this.maxJobCount = launcher.map(LauncherConfig::maxJobCount).orElse(0);
         launcher.ifPresent(settings -> settings.platforms().forEach(labels -> addPlatform(config, settings, labels)));
@@ -79,8 +83,12 @@ public final class JobScheduler implements AutoCloseable {
     }
 
     public static JobScheduler start(
-            CoordinatorConfig config, Optional<LauncherConfig> launcher, QueueService service, ClusterHealth health) {
-        JobScheduler scheduler = new JobScheduler(config, launcher, service);
+            CoordinatorConfig config,
+            Optional<LauncherConfig> launcher,
+            QueueService service,
+            ClusterHealth health,
+            WriteGate gate) {
+        JobScheduler scheduler = new JobScheduler(config, launcher, service, gate);
         long intervalMs = launcher.isPresent() ? STEP_INTERVAL_MS : CLEANUP_INTERVAL_MS;
         PeriodicTask.scheduleTask(scheduler.stepThread, intervalMs, intervalMs, scheduler::runStep);
         health.addCheck(HealthProblem.Kind.CI_UNAVAILABLE, scheduler::findProblem);
@@ -103,12 +111,13 @@ public final class JobScheduler implements AutoCloseable {
                                 ? problem
                                 : "for " + String.join(",", platform.labels) + ", " + problem)
                         .stream())
-                .findFirst();
+                .findFirst()
+                .or(() -> gate.findProblem().map(problem -> "no CI job is launched: " + problem));
     }
 
     private void runStep() {
         try {
-            if (service.getNodeStatus().isLeader()) {
+            if (service.getNodeStatus().isLeader() && gate.isOpen()) {
                 service.readState(this::readPlatforms).join().forEach(this::updatePlatform);
             }
         } catch (RuntimeException e) {
@@ -180,7 +189,7 @@ public final class JobScheduler implements AutoCloseable {
         List<Command> commands = new ArrayList<>();
         for (JobSessions.WaitingBuild build : sessions.waitingBuilds()) {
             if (claimed.contains(build.session())) {
-                commands.add(new Command.PreemptBuild(build.id()));
+                commands.add(build.createPreemption());
                 commands.add(
                         new Command.FinishBuild(build.id(), build.session(), BuildReport.of(BuildResult.CANCELLED)));
             }

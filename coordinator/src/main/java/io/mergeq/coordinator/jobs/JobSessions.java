@@ -3,25 +3,26 @@ package io.mergeq.coordinator.jobs;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import io.mergeq.config.Labels;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.ClusterLedger;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.Run;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
 /**
  * A copy of what the queue's state says about the job sessions of one platform.
  *
- * @param maxCount the budget, or 0 while some coordinator does not support claims
+ * @param maxCount the budget
  * @param workerNames the names of all job sessions, claimed or not
  * @param idleSessions the unclaimed sessions without a build, oldest first
  * @param waitingBuilds the builds of unclaimed sessions, oldest first
@@ -39,7 +40,11 @@ record JobSessions(
         boolean hasActiveWorker,
         Set<BuildId> movableBuilds,
         List<SessionId> unlabeledSessions) {
-    record WaitingBuild(SessionId session, BuildId id, boolean cancelling) {}
+    record WaitingBuild(QueueName queue, SessionId session, BuildId id, boolean cancelling) {
+        Command createPreemption() {
+            return Command.InQueue.addressCommand(queue, new Command.PreemptBuild(id));
+        }
+    }
 
     /** Returns the start of the worker names of the platform with {@code labels}, which a number follows. */
     static String getNamePrefix(List<String> labels) {
@@ -54,7 +59,7 @@ record JobSessions(
     }
 
     static JobSessions readQueue(QueueView queue, String namePrefix) {
-        SlotLedger ledger = queue.getLedger();
+        ClusterLedger ledger = queue.getLedger().getCluster();
         Set<String> workerNames = new HashSet<>();
         List<SessionId> idleSessions = new ArrayList<>();
         List<WaitingBuild> waitingBuilds = new ArrayList<>();
@@ -68,20 +73,20 @@ record JobSessions(
             if (session.claim() != null) {
                 claimedSessions.add(session.id());
             } else if (session.isUnclaimed()) {
-                List<Build> builds = ledger.getSessionBuilds(session.id());
-                builds.forEach(build -> waitingBuilds.add(new WaitingBuild(
-                        session.id(), build.getId(), build.getRecord().state() == BuildState.CANCELLING)));
-                if (session.labels().isEmpty() && queue.getRulesVersion() >= RulesVersion.V3) {
+                List<Run> runs = ledger.getSessionRuns(session.id());
+                runs.forEach(run -> waitingBuilds.add(
+                        new WaitingBuild(run.getLedger().getQueue(), session.id(), run.getId(), !run.isRunning())));
+                if (session.labels().isEmpty()) {
                     unlabeledSessions.add(session.id());
                 }
-                if (builds.isEmpty()) {
+                if (runs.isEmpty()) {
                     idleSessions.add(session.id());
                 }
             }
         }
         waitingBuilds.sort(Comparator.comparingLong(build -> build.id().value()));
         return new JobSessions(
-                queue.getRulesVersion() >= RulesVersion.V2 ? ledger.getBudget() : 0,
+                ledger.getBudget(),
                 workerNames,
                 idleSessions,
                 waitingBuilds,
@@ -93,18 +98,17 @@ record JobSessions(
                 unlabeledSessions);
     }
 
-    private static Set<BuildId> findMovableBuilds(SlotLedger ledger, List<WaitingBuild> waitingBuilds) {
+    private static Set<BuildId> findMovableBuilds(ClusterLedger ledger, List<WaitingBuild> waitingBuilds) {
         Multiset<WorkerSession> freeSlots = LinkedHashMultiset.create();
         ledger.streamActiveSessions()
                 .filter(session -> !session.isUnclaimed())
                 .forEach(session -> freeSlots.add(session, Math.max(0, ledger.countFreeSlots(session))));
         Set<BuildId> movableBuilds = new HashSet<>();
         for (WaitingBuild waiting : waitingBuilds) {
-            // A job session has one slot.
-            String job =
-                    ledger.getSessionBuilds(waiting.session()).get(0).getSpec().job();
+            Run run = Objects.requireNonNull(ledger.findRun(waiting.id()));
             Optional<WorkerSession> destination = freeSlots.elementSet().stream()
-                    .filter(session -> ledger.acceptsJob(session, job))
+                    .filter(session ->
+                            run.getLedger().acceptsJob(session, run.getSpec().job()))
                     .findFirst();
             if (destination.isPresent()) {
                 freeSlots.remove(destination.get());

@@ -5,10 +5,10 @@ import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.Token;
 import io.mergeq.config.Values;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.SessionId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,7 +98,7 @@ final class LaunchTracker {
                         new Command.FinishBuild(build.id(), build.session(), BuildReport.of(BuildResult.CANCELLED)));
             } else if (hasTimedOut(build.session(), nowMs)) {
                 LOGGER.warn("No job started for build {} within {}", build.id(), Values.formatDuration(startTimeout));
-                commands.add(new Command.PreemptBuild(build.id()));
+                commands.add(build.createPreemption());
                 if (nowMs - startTimeout.toMillis() >= lastClaimAtMs) {
                     stalledAtMs = nowMs;
                 }
@@ -153,10 +153,10 @@ final class LaunchTracker {
         List<BuildId> builds = Lists.transform(sessions.waitingBuilds(), JobSessions.WaitingBuild::id);
         firstSeenAtMs.keySet().retainAll(Set.copyOf(builds));
         builds.forEach(build -> firstSeenAtMs.putIfAbsent(build, nowMs));
-        return builds.stream()
-                .filter(build -> nowMs - firstSeenAtMs.getOrDefault(build, nowMs) >= getShortWaitMs())
-                .filter(sessions.movableBuilds()::contains)
-                .<Command>map(Command.PreemptBuild::new)
+        return sessions.waitingBuilds().stream()
+                .filter(build -> nowMs - firstSeenAtMs.getOrDefault(build.id(), nowMs) >= getShortWaitMs())
+                .filter(build -> sessions.movableBuilds().contains(build.id()))
+                .map(JobSessions.WaitingBuild::createPreemption)
                 .toList();
     }
 

@@ -2,7 +2,7 @@ package io.mergeq.coordinator.jobs;
 
 import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.Token;
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,16 +1,19 @@
 package io.mergeq.coordinator.landing;
 
 import com.google.common.collect.Comparators;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Submission;
+import com.google.common.collect.Sets;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  * Narrows a failed attempt to land to one change, and keeps that change from delaying independent ones. An isolated change is
  * retried alone, alternately with the others. It is the cause only if the same step succeeds for other content, either in a
  * probe or in a landing that directly follows a retry. If no probe reaches that step, the change is requeued behind its
- * dependents, so that one of them can be that landing. A new leader starts again.
+ * dependents, so that one of them can be that landing. The remote may be frozen, so such a dependent is pushed only directly after
+ * another refusal of the requeued change. A new leader starts again.
+ *
+ * <p>A group counts as one change, with the id of its {@link LandingUnit}. The caller separates its members where it would fail or
+ * requeue a change.
  */
 public final class FailureIsolation {
     private static final String PROBLEM_PREFIX = "change ";
@@ -39,6 +46,12 @@ public final class FailureIsolation {
     /** A requeue ends an urgency, so a brief fault of the remote must not cause it. */
     private static final Duration MIN_URGENT_REQUEUE_DELAY = Duration.ofMinutes(15);
 
+    /** The idle timeout doubles with each retry. By this time it has reached its maximum, so a slow hook has had its chance. */
+    private static final Duration MIN_RESOURCE_REQUEUE_DELAY = Duration.ofMinutes(15);
+
+    /** From then on each retry may block the lander for 10 minutes, so retries are spaced by this much while others land. */
+    private static final Duration RESOURCE_RETRY_INTERVAL = Duration.ofHours(1);
+
     /** A rate limit may decline one push and accept the next. */
     private static final int LANDINGS_AGAINST_OUTAGE = 3;
 
@@ -50,7 +63,9 @@ public final class FailureIsolation {
         UNPREPARED,
         NONE,
         /** There is no evidence, and the message suggests an outage. */
-        OUTAGE
+        OUTAGE,
+        /** A timeout, a full disk or a missing commit, which no landing of another change turns into evidence. */
+        RESOURCE_ERROR
     }
 
     /** Whether a change blocks another that could land without it, and if so whether it is urgent. */
@@ -63,6 +78,7 @@ public final class FailureIsolation {
     private static final class Attempts {
         private String message = "";
         private long attemptIndex;
+        private Instant failedAt = Instant.MIN;
         private int laterLandingCount;
         private int failureCount;
         private Instant firstEvidenceAt = Instant.MAX;
@@ -71,27 +87,48 @@ public final class FailureIsolation {
         private @Nullable Instant inconclusiveSince;
         /** The start of the series for which the change was requeued, until the next landing. */
         private @Nullable Instant requeuedFor;
+        /** The start of the current series of resource errors. */
+        private @Nullable Instant resourceErrorsSince;
+
+        boolean hasLastingResourceError() {
+            return resourceErrorsSince != null
+                    && !failedAt.isBefore(resourceErrorsSince.plus(MIN_RESOURCE_REQUEUE_DELAY));
+        }
     }
 
     private final PushBisection bisection = new PushBisection();
     private final Map<ChangeId, Attempts> isolatedChanges = new LinkedHashMap<>();
+    /** The groups of the latest selection, by the id of their unit. */
+    private final Map<ChangeId, BuildId> groupsById = new HashMap<>();
+
     private long attemptCount;
     private boolean followsRetry;
+    /** The only change of the latest attempt, if that failed. */
+    private @Nullable ChangeId refusedChange;
+
     private Duration requeueDelay = CONFIRMATION_INTERVAL;
 
-    /** Returns the changes of the next attempt. It is empty only if {@code landableChanges} is. */
-    List<Submission> selectChanges(List<Submission> landableChanges) {
-        List<Submission> others = omitIsolatedChanges(landableChanges);
-        Optional<Submission> retry = followsRetry && !others.isEmpty() ? Optional.empty() : findRetry(landableChanges);
+    /** Returns the changes of the next attempt. It is empty if all of {@code changes} wait for a requeued change or for a later retry. */
+    List<LandingUnit> selectChanges(List<LandingUnit> changes, Requeues requeues, Instant now) {
+        forgetFormerGroups(changes);
+        requeues.returningIds().forEach(id -> isolatedChanges.computeIfAbsent(id, unused -> new Attempts()));
+        List<LandingUnit> landableChanges = findOvertakingCandidates(changes, requeues, now)
+                .orElseGet(() -> omitOvertakingChanges(changes, requeues));
+        refusedChange = null;
+        List<LandingUnit> others = omitIsolatedChanges(landableChanges);
+        Optional<LandingUnit> retry =
+                followsRetry && !others.isEmpty() ? Optional.empty() : findRetry(landableChanges, requeues, now);
         return retry.map(List::of).orElseGet(() -> bisection.selectChanges(others));
     }
 
     /**
-     * Returns whether the latest failure was a retry, and some of {@code landableChanges} can follow it at once. Otherwise the next
+     * Returns whether the latest failure was a retry, and some of {@code changes} can follow it at once. Otherwise the next
      * attempt is a retry again, because the remote may recover during the backoff.
      */
-    boolean tryContinueWithOthers(List<Submission> landableChanges) {
-        followsRetry &= !omitIsolatedChanges(landableChanges).isEmpty();
+    boolean tryContinueWithOthers(List<LandingUnit> changes, Requeues requeues, Instant now) {
+        followsRetry &= findOvertakingCandidates(changes, requeues, now).isPresent()
+                || !omitIsolatedChanges(omitOvertakingChanges(changes, requeues))
+                        .isEmpty();
         return followsRetry;
     }
 
@@ -108,8 +145,9 @@ public final class FailureIsolation {
         Instant since = Objects.requireNonNullElse(attempts.inconclusiveSince, now);
         Duration delay =
                 blocking == Blocking.URGENT ? Comparators.max(requeueDelay, MIN_URGENT_REQUEUE_DELAY) : requeueDelay;
-        boolean isDue =
-                blocking != Blocking.NONE && Duration.between(since, now).compareTo(delay) >= 0;
+        boolean isDue = blocking != Blocking.NONE
+                && (attempts.resourceErrorsSince == null || attempts.hasLastingResourceError())
+                && Duration.between(since, now).compareTo(delay) >= 0;
         attempts.inconclusiveSince = isDue ? null : since;
         if (isDue) {
             attempts.requeuedFor = since;
@@ -155,8 +193,14 @@ public final class FailureIsolation {
         Attempts attempts = isolatedChanges.computeIfAbsent(changes.get(0), id -> new Attempts());
         attempts.message = message;
         attempts.attemptIndex = ++attemptCount;
+        attempts.failedAt = now;
+        attempts.resourceErrorsSince = evidence == Evidence.RESOURCE_ERROR
+                ? Objects.requireNonNullElse(attempts.resourceErrorsSince, now)
+                : null;
+        refusedChange = changes.get(0);
         boolean isCause = switch (evidence) {
             case DECLINED, UNPREPARED -> true;
+            case RESOURCE_ERROR -> false;
             case NONE -> attempts.laterLandingCount > 0;
             case OUTAGE -> attempts.laterLandingCount >= LANDINGS_AGAINST_OUTAGE;
         };
@@ -168,6 +212,10 @@ public final class FailureIsolation {
                 && (evidence == Evidence.DECLINED
                         || Duration.between(attempts.firstEvidenceAt, now).compareTo(attempts.confirmationInterval)
                                 >= 0);
+    }
+
+    boolean isIsolated(ChangeId change) {
+        return isolatedChanges.containsKey(change);
     }
 
     /** Returns a number that increases with each failure of a single change. */
@@ -201,16 +249,72 @@ public final class FailureIsolation {
                 .orElse(null);
     }
 
-    private List<Submission> omitIsolatedChanges(List<Submission> changes) {
-        return LandingOrder.omitChanges(changes, isolatedChanges.keySet());
+    /**
+     * Returns the changes that may be pushed now, if one of them overtakes a requeued change. A freeze that ends between the two
+     * pushes reverses their order, so a change that has been refused too is tried only after the delay of a requeue.
+     */
+    private Optional<List<LandingUnit>> findOvertakingCandidates(
+            List<LandingUnit> changes, Requeues requeues, Instant now) {
+        Set<ChangeId> overtakingIds = requeues.overtakingIds();
+        if (!followsRetry
+                || refusedChange == null
+                || !requeues.requeuedIds().contains(refusedChange)
+                || overtakingIds.contains(refusedChange)) {
+            return Optional.empty();
+        }
+        List<LandingUnit> candidates = LandingOrder.omitChanges(
+                changes.stream()
+                        .filter(change -> !requeues.returningIds().contains(change.getId()))
+                        .toList(),
+                Sets.filter(
+                        overtakingIds,
+                        id -> isolatedChanges.containsKey(id)
+                                && isolatedChanges
+                                        .get(id)
+                                        .failedAt
+                                        .plus(requeueDelay)
+                                        .isAfter(now)));
+        return Optional.of(candidates)
+                .filter(list -> list.stream().anyMatch(change -> overtakingIds.contains(change.getId())));
+    }
+
+    /** The failures of a group are no evidence against the member that stood for it. */
+    private void forgetFormerGroups(List<LandingUnit> units) {
+        Map<ChangeId, BuildId> groups = LandingUnit.indexGroups(units);
+        groups.keySet().retainAll(Set.copyOf(LandingUnit.listIds(units)));
+        groupsById.forEach((id, group) -> {
+            if (!group.equals(groups.get(id))) {
+                isolatedChanges.remove(id);
+            }
+        });
+        groupsById.clear();
+        groupsById.putAll(groups);
+    }
+
+    private static List<LandingUnit> omitOvertakingChanges(List<LandingUnit> changes, Requeues requeues) {
+        return LandingOrder.omitChanges(changes, requeues.overtakingIds());
+    }
+
+    /** Only the id of a unit counts, as in {@link #findRetry}. A group that was omitted for a later member would never be tried. */
+    private List<LandingUnit> omitIsolatedChanges(List<LandingUnit> changes) {
+        return LandingOrder.omitChanges(
+                changes, Sets.intersection(isolatedChanges.keySet(), Set.copyOf(LandingUnit.listIds(changes))));
+    }
+
+    private boolean isDeferred(ChangeId change, Instant now) {
+        Attempts attempts = Objects.requireNonNull(isolatedChanges.get(change));
+        return attempts.hasLastingResourceError()
+                && attempts.laterLandingCount > 0
+                && now.isBefore(attempts.failedAt.plus(RESOURCE_RETRY_INTERVAL));
     }
 
     /** Finds the isolated change that depends on no other change and was tried longest ago. */
-    private Optional<Submission> findRetry(List<Submission> landableChanges) {
+    private Optional<LandingUnit> findRetry(List<LandingUnit> landableChanges, Requeues requeues, Instant now) {
         return landableChanges.stream()
-                .filter(change -> isolatedChanges.containsKey(change.spec().id()))
+                .filter(change -> isolatedChanges.containsKey(change.getId()))
+                .filter(change -> requeues.requeuedIds().contains(change.getId()) || !isDeferred(change.getId(), now))
                 .sorted(Comparator.comparingLong(
-                        change -> isolatedChanges.getOrDefault(change.spec().id(), new Attempts()).attemptIndex))
+                        change -> isolatedChanges.getOrDefault(change.getId(), new Attempts()).attemptIndex))
                 .filter(change -> LandingOrder.isIndependent(change, landableChanges))
                 .findFirst();
     }

@@ -1,20 +1,26 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.coordinator.ServiceUnavailableException;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.RulesVersion;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.QueueRefs;
 import io.mergeq.git.history.MoveRecords;
+import io.mergeq.git.landing.Fence;
 import io.mergeq.git.landing.FenceOwner;
 import io.mergeq.git.landing.LandingOptions;
+import io.mergeq.git.landing.RefListing;
 import io.mergeq.git.landing.RemoteIdentity;
 import io.mergeq.git.landing.RemoteRefs;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides by the {@link FenceOwner}. A later epoch of a cluster takes the fence from an earlier one. Another cluster's fence is
+ * Decides by the {@link FenceStatus}. A later epoch of a cluster takes the fence from an earlier one. Another cluster's fence is
  * taken only by a queue that has never landed a change, because that queue replaces a deleted one. Only the lander's thread may claim it.
  */
 public final class FenceGuard implements LandingGuard {
@@ -22,22 +28,33 @@ public final class FenceGuard implements LandingGuard {
     private final Mirror mirror;
     private final LandingOptions options;
     private final String lineage;
+    private final Optional<StaleStateCheck> clusterCheck;
+    private final AtomicReference<@Nullable String> claimRequest = new AtomicReference<>();
     private long claimedEpoch;
+    private boolean isStateChecked;
 
     private record QueueState(
             long epoch,
+            boolean isEpochRecorded,
+            long position,
             @Nullable String commit,
             boolean hasChanges,
             boolean hasLanded,
-            boolean isUpgraded,
-            boolean hasIntent) {
-        /** A claim could hide the landing of an intent that has no owner, which a leader of release 0.4 may still open. */
-        boolean allowsClaim() {
-            return isUpgraded && !hasIntent;
-        }
-    }
+            boolean hasIntent,
+            int rulesVersion) {}
 
     public FenceGuard(LandingQueue queue, Mirror mirror, LandingOptions options, String lineage) {
+        this(queue, mirror, options, lineage, Optional.empty());
+    }
+
+    /** A further queue has the default queue's check as {@code clusterCheck}, because only that fence covers the controls. */
+    public FenceGuard(
+            LandingQueue queue,
+            Mirror mirror,
+            LandingOptions options,
+            String lineage,
+            Optional<StaleStateCheck> clusterCheck) {
+        this.clusterCheck = clusterCheck;
         this.queue = queue;
         this.mirror = mirror;
         this.options = options;
@@ -46,96 +63,195 @@ public final class FenceGuard implements LandingGuard {
 
     @Override
     public boolean excludePredecessor(long epoch, InstantSource clock) throws GitException {
-        if (epoch == claimedEpoch) {
+        try {
+            // The lander has just read the state.
+            clusterCheck.ifPresent(check -> check.requireCurrentState(() -> true));
+        } catch (ServiceUnavailableException e) {
+            throw new GitException("in the cluster's own repository, " + e.getMessage());
+        }
+        if (!isStateChecked) {
+            FenceStatus status = classifyFence(readFence());
+            if (status.isNewerThanState()) {
+                requireAllowedStatus(status);
+            }
+            isStateChecked = true;
+        }
+        String unprovenFence = claimRequest.get();
+        if (epoch == claimedEpoch && unprovenFence == null) {
             return true;
         }
+        // The state is read last, so that it has the intent of every fence up to this one.
+        RemoteRefs refs = RemoteRefs.readRefs(mirror, options.fenceRef());
         QueueState state = readState();
-        String oldCommit = state.commit();
-        if (state.allowsClaim()) {
-            RemoteRefs refs = RemoteRefs.readRefs(mirror, options.fenceRef());
-            Optional<FenceOwner> owner = checkOwner(state, refs.fence());
-            FenceOwner self = new FenceOwner(lineage, state.epoch());
-            if (!owner.equals(Optional.of(self))) {
-                // A claim in another repository would make it pass for this cluster's.
-                if (oldCommit != null && !isOwnLineage(owner)) {
-                    String tip = mirror.fetchMainline();
-                    checkMove(oldCommit, tip);
-                    if (state.hasChanges()) {
-                        RemoteIdentity.requireSameRepository(mirror, options.fenceRef(), oldCommit, tip);
-                    }
-                }
-                recordRemovedLandings(owner, refs.fence());
-                self.claimFence(mirror, options, refs, clock.instant().getEpochSecond());
+        // A claim could hide the landing of an open intent.
+        if (!state.hasIntent()) {
+            if (refs.fence().equals(unprovenFence)
+                    || (state.epoch() != claimedEpoch && classifyFence(refs.fence()) != FenceStatus.OWN)) {
+                claimFence(state, refs, clock);
             }
             claimedEpoch = state.epoch();
+            claimRequest.compareAndSet(unprovenFence, null);
         }
         return epoch == claimedEpoch;
     }
 
+    /** Takes the fence for a restored queue. Its open intent does not matter, because a landed commit names its change. */
+    public void claimBeforeStart(InstantSource clock) throws GitException {
+        claimFence(readState(), RemoteRefs.readRefs(mirror, options.fenceRef()), clock);
+    }
+
+    private void claimFence(QueueState state, RemoteRefs refs, InstantSource clock) throws GitException {
+        Fence fence = checkFence(state, refs.fence());
+        String oldCommit = state.commit();
+        // A claim in another repository would make it pass for this cluster's.
+        if (oldCommit != null && !isOwnLineage(fence)) {
+            String tip = mirror.fetchMainline();
+            checkMove(oldCommit, tip);
+            if (state.hasChanges()) {
+                RemoteIdentity.requireSameRepository(mirror, options.fenceRef(), oldCommit, tip);
+            }
+        }
+        recordRemovedLandings(fence);
+        new FenceOwner(lineage, state.epoch())
+                .claimFence(mirror, options, refs, clock.instant().getEpochSecond());
+    }
+
+    /** Makes the lander's next step replace the fence with one of this epoch, if its value is still {@code fence}. */
+    void requestClaim(String fence) {
+        claimRequest.set(fence);
+    }
+
+    String getFenceRef() {
+        return options.fenceRef();
+    }
+
+    /** Returns the value of the fence on the remote, or an empty string. */
+    String readFence() throws GitException {
+        return RemoteRefs.readRefs(mirror, options.fenceRef()).fence();
+    }
+
+    /** Like {@link #readFence}, but this epoch's own fence needs no branch. The pull requests of a deleted branch must still be answered. */
+    String readFenceForGate() throws GitException {
+        mirror.repairIfDamaged();
+        QueueRefs refs = mirror.getRefs();
+        RefListing listing = RefListing.readListing(mirror, List.of(refs.getRemoteRef(), options.fenceRef()));
+        String fence = listing.commitsByRef().getOrDefault(options.fenceRef(), "");
+        if (listing.findRefs(refs, options.fenceRef()).isEmpty() && classifyFence(fence) != FenceStatus.OWN) {
+            throw new GitException(RemoteRefs.describeAbsentMainline(refs));
+        }
+        return fence;
+    }
+
+    /** Compares {@code fence} with the current state. */
+    FenceStatus classifyFence(String fence) throws GitException {
+        return classifyFence(readState(), Fence.readFence(mirror, fence));
+    }
+
+    /** Returns whether this epoch has no predecessor, or has excluded it and has recorded its landings. */
+    boolean isEpochRecorded() {
+        return readState().isEpochRecorded();
+    }
+
     @Override
     public void recordRemovedLandings() throws GitException {
-        String fence = RemoteRefs.readRefs(mirror, options.fenceRef()).fence();
-        recordRemovedLandings(checkOwner(readState(), fence), fence);
+        String fence = readFence();
+        recordRemovedLandings(checkFence(readState(), fence));
     }
 
     /** The fetch follows the read of {@code fence}, so the tip lacks a commit of that fence only after a force-push. */
-    private void recordRemovedLandings(Optional<FenceOwner> owner, String fence) throws GitException {
-        Optional<String> oldTip = isOwnLineage(owner) ? FenceOwner.readMainline(mirror, fence) : Optional.empty();
-        if (oldTip.isPresent()) {
-            new MoveRecords(mirror).recordRemovedCommits(oldTip.get(), mirror.fetchMainline());
+    private void recordRemovedLandings(Fence fence) throws GitException {
+        if (isOwnLineage(fence) && fence.tip() != null) {
+            new MoveRecords(mirror).recordRemovedCommits(fence.tip(), mirror.fetchMainline());
         }
     }
 
     @Override
+    public long readFencePosition() throws GitException {
+        String commit = readFence();
+        Fence fence = checkFence(readState(), commit);
+        return isOwnLineage(fence) ? fence.position() : 0;
+    }
+
+    @Override
     public void checkMove(String oldCommit, String tip) throws GitException {
+        String commit = readFence();
         QueueState state = readState();
-        Optional<FenceOwner> owner = checkOwner(
-                state, RemoteRefs.readRefs(mirror, options.fenceRef()).fence());
-        if (owner.isPresent()
-                && !isOwnLineage(owner)
+        Fence fence = checkFence(state, commit);
+        if (fence.owner() != null
+                && !isOwnLineage(fence)
                 && state.hasChanges()
                 && !RemoteIdentity.sharesHistory(mirror, oldCommit, tip)) {
-            throw createForeignOwnerError();
+            requireAllowedStatus(FenceStatus.FOREIGN);
         }
     }
 
     @Override
     public String createIntentId(String uniqueId, String expectedFence) throws GitException {
         QueueState state = readState();
-        checkOwner(state, expectedFence);
-        return new FenceOwner(lineage, state.epoch()).createIntentId(uniqueId, state.isUpgraded());
+        checkFence(state, expectedFence);
+        return new FenceOwner(lineage, state.epoch())
+                .createIntentId(state.rulesVersion() >= RulesVersion.V5 ? Fence.SKIP_CI_PREFIX + uniqueId : uniqueId);
     }
 
-    private Optional<FenceOwner> checkOwner(QueueState state, String fence) throws GitException {
-        Optional<FenceOwner> owner = FenceOwner.readOwner(mirror, fence);
-        if (isOwnLineage(owner) && owner.orElseThrow().epoch() > state.epoch()) {
-            throw new GitException("this cluster has been replaced: a recovered or restored copy of it owns "
-                    + options.fenceRef() + "; stop this cluster, or stop that one and push any commit to that ref");
+    private Fence checkFence(QueueState state, String commit) throws GitException {
+        Fence fence = Fence.readFence(mirror, commit);
+        requireAllowedStatus(classifyFence(state, fence));
+        return fence;
+    }
+
+    /** {@code state} must have been read after {@code fence}, whose position was committed before its push. */
+    private FenceStatus classifyFence(QueueState state, Fence fence) {
+        FenceOwner owner = fence.owner();
+        if (owner == null) {
+            return FenceStatus.AVAILABLE;
         }
-        if (owner.isPresent() && !isOwnLineage(owner) && state.hasLanded()) {
-            throw createForeignOwnerError();
+        String clusterLineage = QueueLineage.getClusterLineage(lineage);
+        boolean isOwnCluster = clusterLineage.equals(QueueLineage.getClusterLineage(owner.lineage()));
+        if (isOwnCluster && owner.epoch() > state.epoch()) {
+            return FenceStatus.LATER_EPOCH;
         }
-        return owner;
+        if (!isOwnLineage(fence)) {
+            if (isOwnCluster
+                    && queue.readState((view, submissions) ->
+                                    QueueLineage.findQueue(view.getCluster(), clusterLineage, owner.lineage()))
+                            .isPresent()) {
+                return FenceStatus.OTHER_QUEUE;
+            }
+            // A restore loses the queues that were added after its backup, but their epoch has ended.
+            if (isOwnCluster && owner.epoch() < state.epoch()) {
+                return FenceStatus.AVAILABLE;
+            }
+            return state.hasLanded() ? FenceStatus.FOREIGN : FenceStatus.FOREIGN_REPLACEABLE;
+        }
+        if (owner.epoch() < state.epoch()) {
+            return FenceStatus.AVAILABLE;
+        }
+        // The claim of a new epoch keeps its predecessor's position, which the log adopts when it records that claim.
+        return state.isEpochRecorded() && fence.position() > state.position()
+                ? FenceStatus.LATER_POSITION
+                : FenceStatus.OWN;
     }
 
-    private boolean isOwnLineage(Optional<FenceOwner> owner) {
-        return owner.map(FenceOwner::lineage).equals(Optional.of(lineage));
+    private void requireAllowedStatus(FenceStatus status) throws GitException {
+        Optional<String> refusal = status.describeRefusal(options.fenceRef());
+        if (refusal.isPresent()) {
+            throw new GitException(refusal.get());
+        }
     }
 
-    private GitException createForeignOwnerError() {
-        return new GitException(
-                "repository.url names another repository, or another cluster lands in this one: that cluster owns "
-                        + options.fenceRef()
-                        + "; correct the URL, or stop that cluster and push any commit to that ref");
+    private boolean isOwnLineage(Fence fence) {
+        return fence.owner() != null && fence.owner().lineage().equals(lineage);
     }
 
     private QueueState readState() {
         return queue.readState((view, submissions) -> new QueueState(
-                view.getControls().epoch(),
+                view.getCluster().getEpoch(),
+                view.getControls().fenceEpoch() == view.getCluster().getEpoch(),
+                view.getMainline().getPosition(),
                 view.getMainline().getCommit(),
                 view.getNextSequence() > 0,
                 view.getFinalCount(FinalState.LANDED) > 0,
-                view.getRulesVersion() >= RulesVersion.V4,
-                view.getMainline().getIntent() != null));
+                view.getMainline().getIntent() != null,
+                view.getRulesVersion()));
     }
 }

@@ -1,23 +1,30 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.CiChecks;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.history.MoveRecords;
 import io.mergeq.git.landing.AtomicPushCheck;
+import io.mergeq.git.landing.GitIntentRemote;
+import io.mergeq.git.landing.GitRemoteHistory;
 import io.mergeq.git.landing.HookCheck;
 import io.mergeq.git.landing.IntentOutcome;
 import io.mergeq.git.landing.IntentPusher;
+import io.mergeq.git.landing.IntentRemote;
 import io.mergeq.git.landing.JobFile;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.landing.OutdatedBuilds.BuildBase;
+import io.mergeq.git.landing.RemoteHistory;
 import io.mergeq.git.landing.RemoteIdentity;
 import io.mergeq.git.landing.RemovedLandingCheck;
+import io.mergeq.git.submission.AcceptedBranch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +51,7 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
         this.hookCheck = new HookCheck(mirror, options.commits());
         this.inspector = inspector;
         this.options = options;
-        this.jobFile = new JobFile(mirror.getGit(), inspector.getJobTargets());
+        this.jobFile = new JobFile(mirror.getGit(), inspector.getJobTargets(), options.ci());
         this.pusher = new IntentPusher(mirror, options);
         this.atomicPushes = new AtomicPushCheck(mirror);
         this.removedLandings = inspector.createRemovedLandingCheck();
@@ -56,15 +63,39 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
     }
 
     @Override
-    public String readFence() throws GitException {
-        atomicPushes.requireSupport();
-        return pusher.readRefs().fence();
+    public boolean isMainlineFetched(String commit) throws GitException {
+        return mirror.isMainlineAt(commit);
     }
 
     @Override
-    public ApplyResult createCommits(String tip, List<Submission> changes, long commitTimeS) throws GitException {
+    public Optional<IntentRemote> findFencedRemote() {
+        return Optional.of(new GitIntentRemote(mirror, options));
+    }
+
+    @Override
+    public RemoteHistory getHistory() {
+        return new GitRemoteHistory(mirror);
+    }
+
+    @Override
+    public void requireAtomicPushes() throws GitException {
+        atomicPushes.requireSupport();
+    }
+
+    @Override
+    public ApplyResult createCommits(
+            String tip, List<Submission> changes, Map<ChangeId, BuildId> groups, long commitTimeS) throws GitException {
         return removedLandings.truncateCommits(
-                tip, changes, inspector.createCommits(tip, changes, commitTimeS, options.commits()));
+                tip,
+                changes,
+                inspector.createCommits(
+                        tip, changes, commitTimeS, options.commits().withGroups(groups)));
+    }
+
+    @Override
+    public List<AcceptedBranch> rebaseChanges(String tip, List<Submission> containers, List<Submission> undecided)
+            throws GitException {
+        return inspector.rebaseChanges(tip, containers, undecided, options.commits());
     }
 
     @Override
@@ -82,6 +113,11 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
     public Map<ChangeId, String> findGraphErrors(String tip, List<String> commits, List<Submission> changes)
             throws GitException {
         return inspector.findGraphErrors(tip, commits, changes);
+    }
+
+    @Override
+    public CiChecks getCiChecks() {
+        return options.getCiChecks();
     }
 
     @Override
@@ -125,13 +161,25 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
                 && hookCheck.isDeclinedUnlike(intent, pusher.readRefs().branchRef(), probes);
     }
 
+    @Override
+    public Optional<ChangeId> findDeclinedMember(LandingIntent intent, List<Submission> changes) throws GitException {
+        return hookCheck
+                .findDeclinedIndex(
+                        intent,
+                        pusher.readRefs().branchRef(),
+                        index -> createProbes(intent.baseCommit(), List.of(changes.get(index)), intent.commitTimeS()))
+                .stream()
+                .mapToObj(index -> changes.get(index).spec().id())
+                .findFirst();
+    }
+
     /** Returns the commit on {@code tip} of each of {@code changes} that has one. */
     private List<String> createProbes(String tip, List<Submission> changes, long commitTimeS) {
         List<String> probes = new ArrayList<>();
         for (Submission change : changes) {
             try {
-                List<String> commits =
-                        createCommits(tip, List.of(change), commitTimeS).commits();
+                List<String> commits = createCommits(tip, List.of(change), Map.of(), commitTimeS)
+                        .commits();
                 countCoveredCommits(tip, commits, List.of(change));
                 findGraphErrors(tip, commits, List.of(change));
                 countCommitsBeforeJobEdit(tip, commits);

@@ -4,18 +4,19 @@ import com.google.common.collect.Range;
 import io.mergeq.config.ConfigException;
 import io.mergeq.coordinator.landing.FailureIsolation.Blocking;
 import io.mergeq.coordinator.landing.FailureIsolation.Evidence;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.mainline.MainlineBreakage;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.MainlineBreakage;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.IntentOutcome;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
+import io.mergeq.git.landing.RemoteRefs;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,19 +60,23 @@ public final class Lander {
     private final LandingRepository repository;
     private final MainlineRecorder recorder;
     private final MemberSelector selector;
-    private final PrunedCommitCheck prunedCommits;
+    private final MemberSeparator separator;
+
     private final LandingDiagnosis diagnosis;
     private final InstantSource clock;
     private final Duration minPushInterval;
     private final LandingCheck check;
     private final LandingGuard guard;
-    private final Supplier<String> intentIds;
+    private final FenceWriter fences;
     private final FailureIsolation isolation = new FailureIsolation();
 
     /** The intent whose push blocks the current step. */
     private final AtomicReference<@Nullable LandingIntent> pushedIntent = new AtomicReference<>();
 
+    private final AtomicBoolean isFetchRequested = new AtomicBoolean();
+    private volatile boolean fetchesOnlyOnRequest;
     private Instant polledAt = Instant.EPOCH;
+    private @Nullable String polledCommit;
     /** No landing starts in this interval. Its lower bound ends the delay if the clock steps back. */
     private Range<Instant> landingDelay = Range.closedOpen(Instant.EPOCH, Instant.EPOCH);
 
@@ -87,14 +93,14 @@ public final class Lander {
             InstantSource clock,
             LandingOptions options,
             LandingCheck check,
-            String lineage) {
+            LandingGuard guard) {
         this(
                 queue,
                 new GitLandingRepository(mirror, inspector, options),
                 clock,
                 options.minPushInterval(),
                 check,
-                new FenceGuard(queue, mirror, options, lineage),
+                guard,
                 () -> UUID.randomUUID().toString());
     }
 
@@ -109,14 +115,14 @@ public final class Lander {
         this.guard = guard;
         this.queue = queue;
         this.repository = repository;
-        this.selector = new MemberSelector(queue, repository);
-        this.prunedCommits = new PrunedCommitCheck(queue, repository);
+        this.separator = new MemberSeparator(queue, repository);
+        this.selector = new MemberSelector(queue, repository, new TargetWidening(queue), separator);
         this.diagnosis = new LandingDiagnosis(queue, repository, isolation);
-        this.recorder = new MainlineRecorder(queue, repository, guard);
+        this.recorder = new MainlineRecorder(queue, repository, guard, intentIds);
         this.clock = clock;
         this.minPushInterval = minPushInterval;
         this.check = check;
-        this.intentIds = intentIds;
+        this.fences = new FenceWriter(queue, repository, guard, intentIds, () -> delayLanding(minPushInterval));
     }
 
     /** Finishes the open intent, or records a direct push, or opens an intent. */
@@ -132,6 +138,15 @@ public final class Lander {
     }
 
     /**
+     * Makes the next step fetch the mainline, because a listing shows that it may have moved. From the first call on, the caller watches the
+     * remote, and this lander does not poll it while nothing can land. Any thread may call it.
+     */
+    void requestFetch() {
+        fetchesOnlyOnRequest = true;
+        isFetchRequested.set(true);
+    }
+
+    /**
      * Moves the fence if landing has been paused since the running push began, so that this push fails. Another thread calls
      * it during {@link #runStep}, which records the outcome.
      */
@@ -144,7 +159,10 @@ public final class Lander {
     }
 
     private StepResult prepareLanding(LandingState state) throws IOException {
-        if (guard.excludePredecessor(state.epoch(), clock) && state.fenceEpoch() != state.epoch()) {
+        if (guard.excludePredecessor(state.epoch(), clock)
+                && state.fenceEpoch() != state.epoch()
+                && state.rollback() == null) {
+
             recorder.recordFence(state);
             return StepResult.CONTINUE;
         }
@@ -156,14 +174,20 @@ public final class Lander {
                     ? StepResult.WAIT_FOR_EVENT
                     : StepResult.BACK_OFF;
         }
-        if (state.changes().isEmpty()
-                && state.remoteError() == null
-                && Duration.between(polledAt, now).abs().compareTo(check.getIdleFetchInterval()) < 0) {
+        if (state.rollback() != null) {
+            return recorder.resolveRollback(state, now.getEpochSecond()) ? StepResult.CONTINUE : awaitNextPoll(state);
+        }
+        if (state.units().isEmpty() && state.remoteError() == null && !fences.isDue(state) && !isPollDue(state, now)) {
             return StepResult.WAIT_FOR_EVENT;
         }
-        String tip = repository.fetchMainline();
+        isFetchRequested.set(false);
+        // A landing needs a listing for its fence. One that shows the recorded tip makes the fetch unnecessary.
+        RemoteRefs listing = state.units().isEmpty() ? null : fences.readRefsIfUnmoved(state);
+        String tip = listing != null ? listing.tip() : repository.fetchMainline();
         if (!recorder.isRecorded(state, tip)) {
-            recorder.recordTip(state, tip);
+            // The next step reads the jobs of the new tip, or repeats a refused update.
+            isFetchRequested.set(true);
+            recorder.followTip(state, tip);
             return StepResult.CONTINUE;
         }
         try {
@@ -173,31 +197,55 @@ public final class Lander {
         } catch (ConfigException e) {
             return beginRepairOfJobs(state, tip, e);
         }
-        if (state.changes().isEmpty()) {
-            if (prunedCommits.failPrunedChanges(state, tip)) {
+
+        if (state.units().isEmpty()) {
+            if (fences.advanceFence(state, tip, now.getEpochSecond())) {
                 return StepResult.CONTINUE;
             }
             polledAt = now;
+            polledCommit = tip;
             reportRemoteError(state, null);
             return StepResult.WAIT_FOR_EVENT;
         }
-        List<Submission> changes = LandingOrder.omitChanges(state.changes(), check.findBlockedChanges(state.changes()));
-        if (changes.isEmpty()) {
-            delayLanding(POLL_INTERVAL);
-            reportRemoteError(state, null);
-            return StepResult.WAIT_FOR_EVENT;
+        Set<ChangeId> blockedIds = check.findBlockedChanges(state.changes());
+        if (separator.separateBlockedMembers(state.units(), blockedIds, isolation::isIsolated, now)) {
+            return StepResult.RESOLVED;
         }
-        return beginLanding(state, tip, isolation.selectChanges(changes));
+        List<LandingUnit> units =
+                isolation.selectChanges(LandingOrder.omitChanges(state.units(), blockedIds), state.requeues(), now);
+        if (units.isEmpty()) {
+            return fences.advanceFence(state, tip, now.getEpochSecond()) ? StepResult.CONTINUE : awaitNextPoll(state);
+        }
+        return beginLanding(state, tip, listing, units);
+    }
+
+    private boolean isPollDue(LandingState state, Instant now) {
+        boolean isPolled = fetchesOnlyOnRequest && polledCommit != null && polledCommit.equals(state.commit());
+        return isFetchRequested.get()
+                || (!isPolled && Duration.between(polledAt, now).abs().compareTo(check.getIdleFetchInterval()) >= 0);
+    }
+
+    private StepResult awaitNextPoll(LandingState state) {
+        delayLanding(POLL_INTERVAL);
+        reportRemoteError(state, isolation.describeProblem());
+        return StepResult.WAIT_FOR_EVENT;
     }
 
     /** Lands only a change that edits the invalid file. It has passed the jobs that were last valid. */
     private StepResult beginRepairOfJobs(LandingState state, String tip, ConfigException error) throws IOException {
-        Set<ChangeId> blockedIds = state.changes().isEmpty() ? Set.of() : check.findBlockedChanges(state.changes());
-        for (Submission change : state.changes()) {
-            if (!blockedIds.contains(change.spec().id())
-                    && LandingOrder.isIndependent(change, state.changes())
-                    && selector.editsJobs(tip, change)) {
-                return beginLanding(state, tip, List.of(change));
+        Set<ChangeId> blockedIds = state.units().isEmpty() ? Set.of() : check.findBlockedChanges(state.changes());
+        for (LandingUnit unit : state.units()) {
+            for (Submission change : unit.changes()) {
+                ChangeId id = change.spec().id();
+                if (!blockedIds.contains(id)
+                        && LandingOrder.isIndependent(unit, state.units())
+                        && selector.editsJobs(tip, change)) {
+                    if (unit.group() == null) {
+                        return beginLanding(state, tip, /* listing= */ null, List.of(unit));
+                    }
+                    separator.separateChanges(List.of(id), "only a repair of the jobs can land, and it edits them");
+                    return StepResult.RESOLVED;
+                }
             }
         }
         reportRemoteError(
@@ -221,40 +269,66 @@ public final class Lander {
         landingDelay = Range.closedOpen(now, now.plus(delay));
     }
 
-    private StepResult beginLanding(LandingState state, String tip, List<Submission> changes) throws GitException {
+    private StepResult beginLanding(
+            LandingState state, String tip, @Nullable RemoteRefs listing, List<LandingUnit> units) throws GitException {
         long commitTimeS = clock.instant().getEpochSecond();
         List<LandingIntent.Member> members;
         try {
-            members = selector.selectMembers(tip, changes, commitTimeS);
+            members = selector.selectMembers(tip, units, commitTimeS);
         } catch (GitException | RuntimeException | StackOverflowError e) {
             String message = "its commit could not be created: " + LandingDiagnosis.describeError(e);
-            List<ChangeId> ids =
-                    changes.stream().map(change -> change.spec().id()).toList();
-            return handleFailure(state, tip, ids, message, diagnosis.diagnosePreparation(tip, ids, commitTimeS));
+            Evidence evidence = diagnosis.diagnosePreparation(tip, LandingUnit.listIds(units), commitTimeS, e);
+            return handleFailure(state, units, message, evidence, evidence == Evidence.RESOURCE_ERROR);
         }
         if (!members.isEmpty()) {
-            String fence = repository.readFence();
-            checkedIntent =
-                    new LandingIntent(guard.createIntentId(intentIds.get(), fence), tip, fence, commitTimeS, members);
+            checkedIntent = fences.createIntent(state, tip, listing, commitTimeS, members)
+                    .orElse(null);
+            if (checkedIntent == null) {
+                // The next fetch may read another replica of the remote than the listing did.
+                return StepResult.WAIT_FOR_EVENT;
+            }
             queue.executeCommand(new MainlineCommand.BeginLanding(checkedIntent));
         }
         return StepResult.CONTINUE;
     }
 
+    /** {@code isInconclusive} tells whether no probe reached the step that failed. */
     private StepResult handleFailure(
-            LandingState state, String tip, List<ChangeId> changes, String message, Evidence evidence) {
-        if (isolation.recordFailure(changes, message, evidence, clock.instant())) {
-            selector.rejectChange(changes.get(0), tip, FailureReason.PUSH_REJECTED, message);
+            LandingState state, List<LandingUnit> units, String message, Evidence evidence, boolean isInconclusive) {
+        LandingUnit unit = units.get(0);
+        String tip = Objects.requireNonNull(state.commit());
+        if (isolation.recordFailure(LandingUnit.listIds(units), message, evidence, clock.instant())) {
+            if (unit.group() == null) {
+                selector.rejectChange(unit.getId(), tip, FailureReason.PUSH_REJECTED, message);
+            } else {
+                separator.separateFailedMembers(unit, state.intent(), message);
+            }
             return StepResult.RESOLVED;
         }
-        if (changes.size() > 1 && evidence == Evidence.DECLINED) {
+        if (units.size() > 1 && evidence == Evidence.DECLINED) {
             return StepResult.CONTINUE;
         }
-        reportRemoteError(state, changes.size() == 1 ? isolation.describeProblem() : message);
-        return isolation.tryContinueWithOthers(
-                        queue.readState(LandingState::readState).changes())
-                ? StepResult.CONTINUE
-                : StepResult.BACK_OFF;
+        reportRemoteError(state, units.size() == 1 ? isolation.describeProblem() : message);
+        LandingState nextState = queue.readState(LandingState::readState);
+        boolean hasOthers = isolation.tryContinueWithOthers(nextState.units(), nextState.requeues(), clock.instant());
+        if (units.size() == 1
+                && isolation.tryRequeue(unit.getId(), isInconclusive, findBlocking(unit, hasOthers), clock.instant())) {
+            if (unit.group() == null) {
+                queue.executeCommand(new MainlineCommand.RequeueChange(unit.getId(), tip));
+            } else {
+                separator.separateFailedMembers(unit, null, message);
+            }
+            return StepResult.RESOLVED;
+        }
+        return hasOthers ? StepResult.CONTINUE : StepResult.BACK_OFF;
+    }
+
+    /** The members of a group block each other. For a single change, another that can land at once gives evidence without a requeue. */
+    private Blocking findBlocking(LandingUnit unit, boolean hasOthers) {
+        if (unit.group() != null) {
+            return Blocking.ORDINARY;
+        }
+        return hasOthers ? Blocking.NONE : diagnosis.findBlocking(unit.getId());
     }
 
     private IntentOutcome decideIntent(LandingIntent intent, LandingState state) throws IOException {
@@ -262,6 +336,9 @@ public final class Lander {
         checkedIntent = null;
         if (state.paused()) {
             return repository.abandonIntent(intent, PAUSE_REASON);
+        }
+        if (state.checks().isStale(repository.getCiChecks())) {
+            return repository.abandonIntent(intent, "the required checks have changed");
         }
         // Git skips the compare-and-swap of a fence that already has the new value. If an intent were pushed twice, the
         // later push could therefore restore commits that an operator has removed.
@@ -288,11 +365,12 @@ public final class Lander {
             int pushCount = outcome.kind() == IntentOutcome.Kind.LANDED ? 1 : PUSHES_PER_REFUSAL;
             delayLanding(minPushInterval.multipliedBy(pushCount));
         }
-        List<ChangeId> changes = intent.getChanges();
+        List<ChangeId> changes = LandingUnit.listIds(state.units());
         if (outcome.kind() == IntentOutcome.Kind.LANDED) {
             isolation.recordLanding(changes, clock.instant());
             reportRemoteError(state, isolation.describeProblem());
             recorder.recordLanding(state, intent);
+            fences.recordLanding(intent);
             return StepResult.RESOLVED;
         }
         queue.executeCommand(new MainlineCommand.AbandonLanding(intent.id(), outcome.message()));
@@ -300,19 +378,10 @@ public final class Lander {
             reportRemoteError(state, isolation.describeProblem());
             return StepResult.CONTINUE;
         }
-        StepResult result = handleFailure(
-                state, intent.baseCommit(), changes, outcome.message(), diagnosis.diagnosePush(intent, outcome));
-        if (result != StepResult.RESOLVED && changes.size() == 1 && state.rulesVersion() >= RulesVersion.V4) {
-            ChangeId change = changes.get(0);
-            // A change that can land at once gives evidence without a requeue.
-            Blocking blocking = result == StepResult.BACK_OFF ? diagnosis.findBlocking(change) : Blocking.NONE;
-            if (isolation.tryRequeue(
-                    change, outcome.kind() == IntentOutcome.Kind.INCONCLUSIVE, blocking, clock.instant())) {
-                queue.executeCommand(new MainlineCommand.RequeueChange(change, intent.baseCommit()));
-                return StepResult.RESOLVED;
-            }
-        }
-        return result;
+        Evidence evidence = diagnosis.diagnosePush(intent, changes, outcome);
+        boolean isInconclusive =
+                outcome.kind() == IntentOutcome.Kind.INCONCLUSIVE || evidence == Evidence.RESOURCE_ERROR;
+        return handleFailure(state, state.units(), outcome.message(), evidence, isInconclusive);
     }
 
     private void requestDueRecheck(@Nullable MainlineBreakage breakage) {
@@ -328,7 +397,10 @@ public final class Lander {
     private void reportRemoteError(LandingState state, @Nullable String message) {
         if (!Objects.equals(state.remoteError(), message)
                 && !Thread.currentThread().isInterrupted()) {
-            LOGGER.warn("Remote: {}", message == null ? "available again" : message);
+            LOGGER.warn(
+                    "Remote{}: {}",
+                    state.queue().equals(QueueName.DEFAULT) ? "" : " of queue " + state.queue(),
+                    message == null ? "available again" : message);
             queue.executeCommand(new MainlineCommand.SetRemoteError(message));
         }
     }

@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Submission;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

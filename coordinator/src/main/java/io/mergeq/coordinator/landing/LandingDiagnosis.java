@@ -2,11 +2,12 @@ package io.mergeq.coordinator.landing;
 
 import io.mergeq.coordinator.landing.FailureIsolation.Blocking;
 import io.mergeq.coordinator.landing.FailureIsolation.Evidence;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.state.PendingChange;
 import io.mergeq.git.GitException;
+import io.mergeq.git.ResourceErrors;
 import io.mergeq.git.landing.IntentOutcome;
 import java.io.IOException;
 import java.util.List;
@@ -23,7 +24,11 @@ record LandingDiagnosis(LandingQueue queue, LandingRepository repository, Failur
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LandingDiagnosis.class);
 
-    Evidence diagnosePreparation(String tip, List<ChangeId> changes, long commitTimeS) {
+    /** Here and below, {@code changes} are the ids of the attempt's units. */
+    Evidence diagnosePreparation(String tip, List<ChangeId> changes, long commitTimeS, Throwable error) {
+        if (ResourceErrors.isResourceError(error)) {
+            return Evidence.RESOURCE_ERROR;
+        }
         try {
             if (changes.size() == 1 && repository.canCreateCommit(tip, readProbeChanges(changes.get(0)), commitTimeS)) {
                 return Evidence.UNPREPARED;
@@ -34,8 +39,10 @@ record LandingDiagnosis(LandingQueue queue, LandingRepository repository, Failur
         return Evidence.NONE;
     }
 
-    Evidence diagnosePush(LandingIntent intent, IntentOutcome outcome) {
-        List<ChangeId> changes = intent.getChanges();
+    Evidence diagnosePush(LandingIntent intent, List<ChangeId> changes, IntentOutcome outcome) {
+        if (outcome.kind() == IntentOutcome.Kind.RESOURCE_ERROR) {
+            return Evidence.RESOURCE_ERROR;
+        }
         try {
             if (outcome.kind() == IntentOutcome.Kind.DECLINED
                     || (changes.size() == 1 && repository.isDeclinedUnlike(intent, readProbeChanges(changes.get(0))))) {

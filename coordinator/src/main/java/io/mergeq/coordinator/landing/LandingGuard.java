@@ -15,6 +15,11 @@ public interface LandingGuard {
     /** Records the commits that a force-push has removed since the latest push of the fence, which a restored queue may never have seen. */
     default void recordRemovedLandings() throws GitException {}
 
+    /** Returns the position of the fence if any epoch of this cluster wrote it, and otherwise 0. */
+    default long readFencePosition() throws GitException {
+        return 0;
+    }
+
     /** Checks the remote before the queue follows its mainline from {@code oldCommit} to {@code tip}. */
     default void checkMove(String oldCommit, String tip) throws GitException {}
 

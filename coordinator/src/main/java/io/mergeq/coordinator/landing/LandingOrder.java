@@ -1,37 +1,41 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** Keeps a selection of the landable changes in an order in which they can land. */
+/** Keeps a selection of the landable units in an order in which they can land. */
 final class LandingOrder {
     private LandingOrder() {}
 
-    /** Returns {@code changes} without {@code omittedIds} and the later changes that depend on those. */
-    static List<Submission> omitChanges(List<Submission> changes, Set<ChangeId> omittedIds) {
-        List<ChangeSpec> omitted = new ArrayList<>();
-        List<Submission> remaining = new ArrayList<>();
-        for (Submission change : changes) {
-            ChangeSpec spec = change.spec();
-            if (omittedIds.contains(spec.id()) || omitted.stream().anyMatch(other -> dependsOn(spec, other))) {
-                omitted.add(spec);
+    /** Returns {@code units} without those that have one of {@code omittedIds}, and the later ones that depend on those. */
+    static List<LandingUnit> omitChanges(List<LandingUnit> units, Set<ChangeId> omittedIds) {
+        List<LandingUnit> omitted = new ArrayList<>();
+        List<LandingUnit> remaining = new ArrayList<>();
+        for (LandingUnit unit : units) {
+            if (unit.listChangeIds().stream().anyMatch(omittedIds::contains)
+                    || omitted.stream().anyMatch(other -> dependsOn(unit, other))) {
+                omitted.add(unit);
             } else {
-                remaining.add(change);
+                remaining.add(unit);
             }
         }
         return remaining;
     }
 
-    /** Returns whether {@code change} depends on none of the elements that precede it in {@code changes}. */
-    static boolean isIndependent(Submission change, List<Submission> changes) {
-        return changes.stream()
-                .map(Submission::spec)
-                .takeWhile(other -> !other.id().equals(change.spec().id()))
-                .noneMatch(other -> dependsOn(change.spec(), other));
+    /** Returns whether {@code unit} depends on none of the elements that precede it in {@code units}. */
+    static boolean isIndependent(LandingUnit unit, List<LandingUnit> units) {
+        return units.stream()
+                .takeWhile(other -> !other.getId().equals(unit.getId()))
+                .noneMatch(other -> dependsOn(unit, other));
+    }
+
+    private static boolean dependsOn(LandingUnit unit, LandingUnit earlierUnit) {
+        return unit.changes().stream()
+                .anyMatch(change ->
+                        earlierUnit.changes().stream().anyMatch(earlier -> dependsOn(change.spec(), earlier.spec())));
     }
 
     private static boolean dependsOn(ChangeSpec change, ChangeSpec earlierChange) {

@@ -2,21 +2,20 @@ package io.mergeq.coordinator.landing;
 
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.ChangeFilter;
-import io.mergeq.core.QueueView;
+import io.mergeq.coordinator.tasks.Requests;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.state.QueueView;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** The lander's access to the replicated queue. Calls block, and throw an unchecked exception without a quorum. */
 public interface LandingQueue {
@@ -33,28 +32,35 @@ public interface LandingQueue {
     /** Commits {@code commands} so that no other command comes between them. */
     void executeCommands(List<MainlineCommand> commands);
 
+    /** Reads the landed changes on demand, newest first. */
+    Stream<FinalChange> streamLandedChanges();
+
     /** Returns when the latest change landed, under any leader. */
     default Optional<Instant> findLatestLandingTime() {
         return Optional.empty();
     }
 
-    /** Adapts {@code service}. {@code submissionsById} is called only on the state thread. */
-    static LandingQueue of(QueueService service, Function<ChangeId, @Nullable Submission> submissionsById) {
+    static LandingQueue of(QueueService service) {
         return new LandingQueue() {
             @Override
             public <T> T readState(Reader<T> reader) {
-                return awaitResult(service.readState(
-                        queue -> reader.readState(queue, id -> Objects.requireNonNull(submissionsById.apply(id)))));
+                return Requests.awaitResult(service.readQueue((queue, submissions) ->
+                        reader.readState(queue, id -> Objects.requireNonNull(submissions.findSubmission(id)))));
             }
 
             @Override
             public boolean executeCommand(MainlineCommand command) {
-                return awaitResult(service.executeCommand(command)).isEmpty();
+                return Requests.awaitResult(service.executeCommand(command)).isEmpty();
             }
 
             @Override
             public void executeCommands(List<MainlineCommand> commands) {
-                awaitResult(service.executeCommands(List.<Command>copyOf(commands)));
+                Requests.awaitResult(service.executeCommands(List.<Command>copyOf(commands)));
+            }
+
+            @Override
+            public Stream<FinalChange> streamLandedChanges() {
+                return service.getHistory().streamLandedChanges();
             }
 
             @Override
@@ -68,16 +74,5 @@ public interface LandingQueue {
                         .map(change -> Instant.ofEpochMilli(change.resolvedAtMs()));
             }
         };
-    }
-
-    private static <T> T awaitResult(CompletableFuture<T> result) {
-        try {
-            return result.get();
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new CompletionException(e);
-        } catch (ExecutionException e) {
-            throw new CompletionException(e.getCause());
-        }
     }
 }

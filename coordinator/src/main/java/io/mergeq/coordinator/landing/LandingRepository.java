@@ -1,15 +1,20 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.CiChecks;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.GitException;
 import io.mergeq.git.landing.IntentOutcome;
+import io.mergeq.git.landing.IntentRemote;
 import io.mergeq.git.landing.JobFile;
 import io.mergeq.git.landing.OutdatedBuilds.BuildBase;
+import io.mergeq.git.landing.RemoteHistory;
+import io.mergeq.git.submission.AcceptedBranch;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,11 +31,28 @@ public interface LandingRepository {
     /** Returns the tip of the remote's default branch. */
     String fetchMainline() throws GitException;
 
-    /** Returns the value of the fencing ref, or an empty string. It throws if the remote cannot decide an intent. */
-    String readFence() throws GitException;
+    /** Returns whether the mainline was at {@code commit} at its latest fetch or push. It does not contact the remote. */
+    default boolean isMainlineFetched(String commit) throws GitException {
+        return true;
+    }
 
-    /** Creates one commit on {@code tip} for each of {@code changes}, up to the first that conflicts or has an invalid base. */
-    ApplyResult createCommits(String tip, List<Submission> changes, long commitTimeS) throws GitException;
+    /** Returns the operations on the fence, or nothing if intents are decided without a push. */
+    Optional<IntentRemote> findFencedRemote();
+
+    RemoteHistory getHistory();
+
+    /** Throws if the remote cannot decide an intent. */
+    default void requireAtomicPushes() throws GitException {}
+
+    /** Creates one commit on {@code tip} for each of {@code changes}, up to the first that conflicts or has an invalid base. See {@link io.mergeq.git.CommitOptions#groups}. */
+    ApplyResult createCommits(String tip, List<Submission> changes, Map<ChangeId, BuildId> groups, long commitTimeS)
+            throws GitException;
+
+    /** Returns the new forms of those of {@code containers} whose diff is wrong now that a part of it has landed on {@code tip}. */
+    default List<AcceptedBranch> rebaseChanges(String tip, List<Submission> containers, List<Submission> undecided)
+            throws GitException {
+        return List.of();
+    }
 
     /** Returns how many leading {@code commits} on {@code tip} affect only the targets of their element of {@code changes}. */
     int countCoveredCommits(String tip, List<String> commits, List<Submission> changes) throws GitException;
@@ -44,6 +66,11 @@ public interface LandingRepository {
     /** Returns the errors of the {@code changes} whose element of {@code commits} makes the target graph invalid. */
     Map<ChangeId, String> findGraphErrors(String tip, List<String> commits, List<Submission> changes)
             throws GitException;
+
+    /** Returns the checks of this coordinator's configuration, which {@link #readJobs} includes. */
+    default CiChecks getCiChecks() {
+        return CiChecks.NONE;
+    }
 
     /** See {@link JobFile#readJobs}. */
     List<RequiredJob> readJobs(String commit) throws GitException;
@@ -68,6 +95,11 @@ public interface LandingRepository {
     /** Returns whether the remote declines the abandoned {@code intent}, but would accept one of {@code otherChanges}. */
     default boolean isDeclinedUnlike(LandingIntent intent, List<Submission> otherChanges) throws GitException {
         return false;
+    }
+
+    /** Returns the first of {@code changes}, the members of the abandoned {@code intent}, that probes show the remote to decline. */
+    default Optional<ChangeId> findDeclinedMember(LandingIntent intent, List<Submission> changes) throws GitException {
+        return Optional.empty();
     }
 
     /** Abandons {@code intent} unless it has already landed. */

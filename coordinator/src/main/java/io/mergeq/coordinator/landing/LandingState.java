@@ -1,15 +1,20 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.mainline.HoldReason;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.mainline.MainlineBreakage;
-import io.mergeq.core.mainline.MainlineView;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.MainlineBreakage;
+import io.mergeq.core.model.MainlineRollback;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.state.LandableUnit;
+import io.mergeq.core.state.MainlineView;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -20,22 +25,39 @@ import org.jspecify.annotations.Nullable;
  * A copy of the queue's state for one step of the lander.
  *
  * @param paused whether landing is paused for a member of {@code intent}
- * @param changes the members of {@code intent}, or without one the changes that can land now
+ * @param units the members of {@code intent}, or without one the units that can land now, after those of {@link Requeues#returningIds}
  * @param rewriteConflicts the changes that are held for {@link HoldReason#REWRITE_CONFLICT}
  */
 record LandingState(
+        QueueName queue,
         @Nullable String commit,
         @Nullable LandingIntent intent,
         boolean paused,
         @Nullable MainlineBreakage breakage,
         @Nullable String remoteError,
-        List<Submission> changes,
+        List<LandingUnit> units,
+        Requeues requeues,
         Set<ChangeId> rewriteConflicts,
         List<RequiredJob> jobs,
+        RecordedChecks checks,
         int rulesVersion,
         long epoch,
-        long fenceEpoch) {
+        long fenceEpoch,
+        long position,
+        long fencePosition,
+        boolean hasChanges,
+        boolean hasLanded,
+        @Nullable MainlineRollback rollback) {
     private static final int MAX_INTENT_SIZE = 1_000;
+
+    List<Submission> changes() {
+        return LandingUnit.listChanges(units);
+    }
+
+    /** Returns whether every coordinator can read a position in a command and in a fence. */
+    boolean supportsPositions() {
+        return rulesVersion >= RulesVersion.V5;
+    }
 
     static boolean isPaused(QueueView queue, LandingIntent intent) {
         return intent.getChanges().stream()
@@ -47,26 +69,43 @@ record LandingState(
         MainlineView mainline = queue.getMainline();
         LandingIntent intent = mainline.getIntent();
         boolean paused = intent != null && isPaused(queue, intent);
-        List<ChangeId> ids = intent != null
-                ? intent.getChanges()
-                : VerdictRules.findLandableChanges(queue, MAX_INTENT_SIZE).stream()
-                        .takeWhile(change -> !queue.isLandingPausedFor(change))
-                        .map(PendingChange::getId)
-                        .toList();
+        List<LandingUnit> units = new ArrayList<>();
+        Requeues requeues = Requeues.NONE;
+        if (intent != null) {
+            units.addAll(LandingUnit.splitIntent(intent, submissionsById));
+        } else {
+            List<LandableUnit> landableUnits = LandableUnit.findUnits(queue, MAX_INTENT_SIZE).stream()
+                    .takeWhile(unit -> unit.changes().stream().noneMatch(queue::isLandingPausedFor))
+                    .toList();
+            requeues = Requeues.readRequeues(queue, landableUnits);
+            List<ChangeId> returningIds = requeues.returningIds();
+            returningIds.forEach(id -> units.add(LandingUnit.of(submissionsById.apply(id))));
+            landableUnits.stream()
+                    .map(unit -> LandingUnit.copyUnit(unit, submissionsById))
+                    .filter(unit -> !returningIds.contains(unit.getId()))
+                    .forEach(units::add);
+        }
         return new LandingState(
+                queue.getName(),
                 mainline.getCommit(),
                 intent,
                 paused,
                 mainline.getBreakage(),
                 mainline.getRemoteError(),
-                ids.stream().map(submissionsById).toList(),
-                mainline.getHeldChanges().stream()
-                        .filter(change -> change.getHoldReason() == HoldReason.REWRITE_CONFLICT)
+                List.copyOf(units),
+                requeues,
+                mainline.streamHeldChanges(HoldReason.REWRITE_CONFLICT)
                         .map(PendingChange::getId)
                         .collect(Collectors.toSet()),
                 queue.getLedger().getJobs().getRequiredJobs(),
+                RecordedChecks.readChecks(queue),
                 queue.getRulesVersion(),
-                queue.getControls().epoch(),
-                queue.getControls().fenceEpoch());
+                queue.getCluster().getEpoch(),
+                queue.getControls().fenceEpoch(),
+                mainline.getPosition(),
+                mainline.getFencePosition(),
+                queue.getNextSequence() > 0,
+                queue.getFinalCount(FinalState.LANDED) > 0,
+                mainline.getRollbacks().openRollback());
     }
 }

@@ -1,15 +1,15 @@
 package io.mergeq.coordinator.landing;
 
 import io.mergeq.config.ConfigException;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.legacy.CommandVersions;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.JobFile;
@@ -18,7 +18,9 @@ import io.mergeq.git.landing.MainlineInspector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +33,8 @@ public final class MainlineRecorder {
     private final LandingQueue queue;
     private final LandingRepository repository;
     private final LandingGuard guard;
+    private final RollbackDetector rollbacks;
+    private final RollbackRepair repair;
     private @Nullable String inspectedCommit;
 
     public MainlineRecorder(
@@ -39,10 +43,16 @@ public final class MainlineRecorder {
             MainlineInspector inspector,
             LandingOptions options,
             LandingGuard guard) {
-        this(queue, new GitLandingRepository(mirror, inspector, options), guard);
+        this(
+                queue,
+                new GitLandingRepository(mirror, inspector, options),
+                guard,
+                () -> UUID.randomUUID().toString());
     }
 
-    MainlineRecorder(LandingQueue queue, LandingRepository repository, LandingGuard guard) {
+    MainlineRecorder(LandingQueue queue, LandingRepository repository, LandingGuard guard, Supplier<String> intentIds) {
+        this.rollbacks = new RollbackDetector(queue, repository);
+        this.repair = new RollbackRepair(repository, guard, intentIds);
         this.guard = guard;
         this.queue = queue;
         this.repository = repository;
@@ -73,24 +83,70 @@ public final class MainlineRecorder {
         }
     }
 
+    /** Pushes the commits that the remote has lost, if an operator has asked for it. Any thread may call it. */
+    public void pushLostCommits(long timeS) throws GitException {
+        LandingState state = queue.readState(LandingState::readState);
+        if (state.rollback() != null) {
+            repair.tryPushLostCommits(state, repository.fetchMainline(), timeS);
+        }
+    }
+
+    /** Takes one step toward the end of the open rollback. Returns false if that needs an operator, the remote or another coordinator. */
+    boolean resolveRollback(LandingState state, long timeS) throws GitException {
+        String tip = repository.fetchMainline();
+        RollbackDetector.Result result = recordTip(state, tip);
+        return result == RollbackDetector.Result.CURRENT
+                || (result == RollbackDetector.Result.ROLLED_BACK && repair.tryPushLostCommits(state, tip, timeS));
+    }
+
+    /** Like {@link #recordTip}, but throws if {@code tip} is outdated, so that the lander backs off. */
+    void followTip(LandingState state, String tip) throws GitException {
+        if (recordTip(state, tip) == RollbackDetector.Result.OUTDATED_READ) {
+            throw new GitException(
+                    "a fetch returned " + tip + ", but a push finds other refs, so a replica of the remote lags");
+        }
+    }
+
     /** Follows the claim of the fence. Records the predecessor's last landings, or that none remains to be recorded. */
     void recordFence(LandingState state) throws GitException {
         String tip = repository.fetchMainline();
         if (tip.equals(state.commit())) {
-            queue.executeCommand(new MainlineCommand.RecordFence(state.epoch(), tip));
+            long position = state.supportsPositions() ? guard.readFencePosition() : 0;
+            queue.executeCommand(new MainlineCommand.RecordFence(state.epoch(), tip, position));
         } else {
-            recordTip(state, tip);
+            followTip(state, tip);
         }
     }
 
-    /** Records the move to the fetched {@code tip}. If the queue keeps changing, a later step repeats it. */
-    void recordTip(LandingState state, String tip) throws GitException {
+    /** Records the move to the fetched {@code tip}, or a rollback. If the queue keeps changing, a later step repeats it. */
+    private RollbackDetector.Result recordTip(LandingState state, String tip) throws GitException {
         String oldCommit = state.commit();
         if (oldCommit == null) {
             commitUpdate(new MainlineUpdate(null, tip, false, List.of(), false, List.of(), List.of()), 0);
-            return;
+            return RollbackDetector.Result.CURRENT;
         }
         guard.checkMove(oldCommit, tip);
+        RollbackDetector.Result result = rollbacks.checkTip(state, oldCommit, tip);
+        if (result == RollbackDetector.Result.CURRENT
+                && !isRecorded(state, tip)
+                && adoptPredecessorPosition(state, oldCommit)) {
+            recordMove(state, oldCommit, tip);
+        }
+        return result;
+    }
+
+    /**
+     * A recorded move raises the log's position. A new epoch therefore first records its predecessor's, which shows whether the log
+     * has lost entries. Returns false if the queue has left {@code oldCommit}.
+     */
+    private boolean adoptPredecessorPosition(LandingState state, String oldCommit) throws GitException {
+        long position =
+                state.fenceEpoch() != state.epoch() && state.supportsPositions() ? guard.readFencePosition() : 0;
+        return position <= state.position()
+                || queue.executeCommand(new MainlineCommand.RecordFence(state.fenceEpoch(), oldCommit, position));
+    }
+
+    private void recordMove(LandingState state, String oldCommit, String tip) throws GitException {
         UndecidedChanges initialChanges = queue.readState(MainlineRecorder::readUndecidedChanges);
         LandingRepository.UpdateFactory inspection =
                 repository.inspectUpdate(oldCommit, tip, initialChanges.submissions());
@@ -116,28 +172,38 @@ public final class MainlineRecorder {
      * they cannot be recorded, so that nothing lands without them: a {@link ConfigException} if their file is invalid.
      */
     boolean synchronizeJobs(LandingState state, String tip) throws GitException {
+        List<MainlineCommand> commands = createJobCommands(state, tip);
+        commands.forEach(queue::executeCommand);
+        return commands.isEmpty();
+    }
+
+    /** Returns the commands after which the queue requires the jobs of {@code tip}. */
+    private List<MainlineCommand> createJobCommands(LandingState state, String tip) throws GitException {
+        List<MainlineCommand> commands = new ArrayList<>();
+        state.checks()
+                .createUpdate(repository.getCiChecks())
+                .filter(update -> CommandVersions.findRejection(update, state.rulesVersion()) == null)
+                .ifPresent(commands::add);
         List<RequiredJob> jobs = repository.readJobs(tip);
-        if (jobs.equals(state.jobs())) {
-            return true;
+        if (!jobs.equals(state.jobs())) {
+            MainlineCommand requirement = new MainlineCommand.RequireJobs(tip, jobs);
+            if (CommandVersions.findRejection(requirement, state.rulesVersion()) != null) {
+                throw new GitException("nothing lands until every coordinator is upgraded, because "
+                        + (jobs.stream().anyMatch(RequiredJob::runsOnTeamCi)
+                                ? "builds need checks of the team's CI"
+                                : "the mainline has " + JobFile.PATH));
+            }
+            commands.add(requirement);
         }
-        MainlineCommand command = new MainlineCommand.RequireJobs(tip, jobs);
-        if (RulesVersion.findRejection(command, state.rulesVersion()) != null) {
-            throw new GitException(
-                    "nothing lands until every coordinator is upgraded, because the mainline has " + JobFile.PATH);
-        }
-        queue.executeCommand(command);
-        return false;
+        return commands;
     }
 
     /** Completes {@code intent} together with its edit of the jobs, so that no change fails on the results of the old ones. */
-    void recordLanding(LandingState state, LandingIntent intent) {
-        List<MainlineCommand> commands = new ArrayList<>(List.of(new MainlineCommand.CompleteLanding(intent.id())));
+    void recordLanding(LandingState state, LandingIntent intent) throws GitException {
+        List<MainlineCommand> commands = new ArrayList<>(ContainerRebases.createCommands(queue, repository, intent));
+        commands.add(new MainlineCommand.CompleteLanding(intent.id()));
         try {
-            List<RequiredJob> jobs = repository.readJobs(intent.getTipCommit());
-            MainlineCommand requirement = new MainlineCommand.RequireJobs(intent.getTipCommit(), jobs);
-            if (!jobs.equals(state.jobs()) && RulesVersion.findRejection(requirement, state.rulesVersion()) == null) {
-                commands.add(requirement);
-            }
+            commands.addAll(createJobCommands(state, intent.getTipCommit()));
         } catch (ConfigException | GitException e) {
             // The next synchronizeJobs reports it, and nothing lands before that succeeds.
             LOGGER.debug("Cannot read the jobs of {}", intent.getTipCommit(), e);

@@ -1,11 +1,11 @@
 package io.mergeq.coordinator.landing;
 
 import com.google.common.collect.Sets;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.git.submission.AcceptedBranch;
 import java.util.HashSet;
 import java.util.LinkedHashSet;

@@ -1,14 +1,16 @@
 package io.mergeq.coordinator.landing;
 
 import com.google.common.base.Strings;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitTask;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.IntentOutcome;
+import io.mergeq.git.landing.IntentRemote;
 import io.mergeq.git.landing.JobFile;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
@@ -17,6 +19,7 @@ import io.mergeq.git.submission.MainlineMerge;
 import io.mergeq.git.targets.DiffAnalysis;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Lands each change as the commit that the host has already made of it, and pushes nothing. */
@@ -25,8 +28,9 @@ public final class ShadowLandingRepository extends GitLandingRepository {
     private final GitTask<String> mainlineSource;
 
     /** {@code mainlineSource} returns the commit at which the queue's mainline should be. */
-    public ShadowLandingRepository(Mirror mirror, MainlineInspector inspector, GitTask<String> mainlineSource) {
-        super(mirror, inspector, LandingOptions.DEFAULT);
+    public ShadowLandingRepository(
+            Mirror mirror, MainlineInspector inspector, long ciRevision, GitTask<String> mainlineSource) {
+        super(mirror, inspector, LandingOptions.DEFAULT.withCiRevision(ciRevision));
         this.mirror = mirror;
         this.mainlineSource = mainlineSource;
     }
@@ -37,12 +41,13 @@ public final class ShadowLandingRepository extends GitLandingRepository {
     }
 
     @Override
-    public String readFence() {
-        return "";
+    public Optional<IntentRemote> findFencedRemote() {
+        return Optional.empty();
     }
 
     @Override
-    public ApplyResult createCommits(String tip, List<Submission> changes, long commitTimeS) {
+    public ApplyResult createCommits(
+            String tip, List<Submission> changes, Map<ChangeId, BuildId> groups, long commitTimeS) {
         String commit = MainlineMerge.fromSubmission(changes.get(0))
                 .filter(merge -> merge.baseCommit().equals(tip))
                 .orElseThrow(() -> new IllegalStateException("the next merge does not start at " + tip))

@@ -5,20 +5,22 @@ import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.MutableGraph;
 import com.google.common.graph.Traverser;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.mainline.QueueMode;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.TargetSet;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.QueueMode;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.StopReason;
+import io.mergeq.core.model.TargetSet;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.Run;
 import io.mergeq.git.submission.AcceptedBranch;
 import io.mergeq.git.targets.GraphEdit;
 import java.util.ArrayList;
@@ -29,19 +31,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine assumes that a target fails for the same causes on the mainline and in every change's tree. That is false
  * for a target that a pending change adds, or gives a dependency. This class corrects the requests and reports of such builds.
  */
-final class AddedDependencies {
+final class AddedDependencies implements RunInputs {
     private final QueueStore store;
-    private final Map<BuildId, String> substitutesByCheck = new HashMap<>();
+    private final Map<BuildId, Substitute> substitutesByCheck = new HashMap<>();
 
     /** The latest failed check of each substitute that has not passed since. */
-    private final Map<String, Long> failedCheckIdsBySubstitute = new HashMap<>();
+    private final Map<Substitute, Long> failedCheckIdsBySubstitute = new HashMap<>();
+
+    private record Substitute(QueueName queue, String target) {}
 
     AddedDependencies(QueueStore store) {
         this.store = store;
@@ -49,7 +52,7 @@ final class AddedDependencies {
 
     void observeEvent(QueueEvent event) {
         if (event instanceof QueueEvent.BuildFinished finished) {
-            String substitute = substitutesByCheck.remove(finished.build().id());
+            Substitute substitute = substitutesByCheck.remove(finished.build().id());
             if (substitute != null && finished.report().result() == BuildResult.PASSED) {
                 failedCheckIdsBySubstitute.remove(substitute);
             } else if (substitute != null && finished.report().result() != BuildResult.CANCELLED) {
@@ -59,40 +62,46 @@ final class AddedDependencies {
     }
 
     /** Adds a target of the mainline to a check of only new targets, which would otherwise pass in an outage. */
-    BuildRequest createRequest(Build slotHolder) {
-        BuildRequest request = store.createBuildRequest(slotHolder);
-        if (request.kind() != BuildKind.MAINLINE_CHECK || !hasRepository()) {
+    @Override
+    public BuildRequest createRequest(Run run) {
+        QueueView queue = getQueue(run);
+        BuildRequest request = store.createBuildRequest(run);
+        if (!hasRepository(queue)) {
             return request;
+        } else if (request.kind() != BuildKind.MAINLINE_CHECK) {
+            List<String> targets = MachineChecks.listCheckTargets(queue, run.getSpec());
+            return targets.isEmpty()
+                    ? request
+                    : request.withCheckTargets(addSubstitute(targets, findSubstitute(queue, targets)));
         }
-        String substitute = substitutesByCheck.computeIfAbsent(
-                Objects.requireNonNullElse(slotHolder.getSpec().parent(), slotHolder.getId()),
-                unused -> findSubstitute(request.targets()));
-        return substitute == null
-                ? request
-                : request.withTargets(TargetSet.computeUnion(request.targets(), List.of(substitute)));
+        Substitute substitute = substitutesByCheck.computeIfAbsent(
+                run.getSpec().build(), unused -> findSubstitute(queue, request.targets()));
+        return request.withTargets(addSubstitute(request.targets(), substitute));
     }
 
-    /** Returns {@code report} of {@code slotHolder} with the targets that the state machine may rely on. */
-    BuildReport correctReport(Build slotHolder, BuildReport report) {
-        QueueView queue = store.getView();
-        BuildId parent = slotHolder.getSpec().parent();
+    private static List<String> addSubstitute(List<String> targets, @Nullable Substitute substitute) {
+        return substitute == null ? targets : TargetSet.computeUnion(targets, List.of(substitute.target()));
+    }
+
+    @Override
+    public BuildReport correctReport(Run run, BuildReport report) {
+        QueueView queue = getQueue(run);
+
         // The run of a job outlives its build if another job has decided the result.
-        Build build = parent == null ? slotHolder : queue.getLedger().findChargedBuild(parent);
+        Build build = run.findBuild();
+        boolean hasFailed = report.result() == BuildResult.FAILED || report.result() == BuildResult.LOST;
         if (build == null
                 || build.getKind() == BuildKind.MAINLINE_CHECK
-                || (report.result() != BuildResult.FAILED && report.result() != BuildResult.LOST)
-                || !hasRepository()) {
+                || (!hasFailed && report.testResults().passedTargets().isEmpty())
+                || !hasRepository(queue)) {
             return report.withAddedDependencies(List.of());
         }
-        List<AcceptedBranch> branches = Stream.concat(
-                        Stream.of(build.getHead().getId()), build.getSpec().assumesLanded().listIds(queue).stream())
-                .map(this::readBranch)
-                .filter(branch -> branch.analysis().graphEdit().addsDependency())
-                .toList();
-        boolean storesDependencies =
-                queue.getRulesVersion() >= RulesVersion.V4 && !report.equals(BuildReport.SESSION_END);
-        return report.withFailedTargets(
-                        mayHaveUnlistedCause(build, branches, report.failedTargets())
+        TreeEdges edges = TreeEdges.findEdges(build.getSpec(), queue, store.getSubmissionView(queue.getName()));
+        List<AcceptedBranch> branches = edges.branches();
+        boolean storesDependencies = hasFailed && report.stopReason() != StopReason.SESSION_END;
+        return edges.removeAffectedPasses(report)
+                .withFailedTargets(
+                        mayHaveUnlistedCause(queue, build, branches, report.failedTargets())
                                 ? List.of()
                                 : report.failedTargets())
                 .withAddedDependencies(
@@ -102,15 +111,16 @@ final class AddedDependencies {
     }
 
     /** The targets of a change omit what it reaches through a later change's edge, so it may fail a target that it does not list. */
-    private boolean mayHaveUnlistedCause(Build build, List<AcceptedBranch> branches, List<String> failedTargets) {
-        QueueView queue = store.getView();
+    private boolean mayHaveUnlistedCause(
+            QueueView queue, Build build, List<AcceptedBranch> branches, List<String> failedTargets) {
         PendingChange head = build.getHead();
         List<String> extendedTargets = branches.stream()
                 .flatMap(branch -> failedTargets.stream().filter(branch.spec()::affectsTarget))
                 .distinct()
                 .toList();
         return !extendedTargets.isEmpty()
-                && (build.getRecord().isContradicted()
+                && (build.isGroup()
+                        || build.getRecord().isContradicted()
                         || queue.getPendingAndHeldChanges().stream()
                                 .filter(other -> PendingChange.ACCEPTANCE_ORDER.compare(other, head) < 0)
                                 .map(PendingChange::getSpec)
@@ -137,30 +147,36 @@ final class AddedDependencies {
     }
 
     /** Returns null if the mainline has one of {@code targets}. Avoids a substitute that may be broken, which is unrelated to them. */
-    private @Nullable String findSubstitute(List<String> targets) {
-        QueueView queue = store.getView();
+    private @Nullable Substitute findSubstitute(QueueView queue, List<String> targets) {
         Set<String> existingTargets = new HashSet<>(targets);
         existingTargets.removeIf(GraphEdit::isIgnoredTarget);
         List<String> substitutes = new ArrayList<>();
         for (PendingChange change : queue.getPendingAndHeldChanges()) {
-            GraphEdit edit = readBranch(change.getId()).analysis().graphEdit();
+            GraphEdit edit = readBranch(queue, change.getId()).analysis().graphEdit();
             if (!edit.newTargets().isEmpty() && existingTargets.removeAll(Set.copyOf(edit.newTargets()))) {
                 substitutes.addAll(edit.substituteTargets());
             }
         }
         return substitutes.stream()
                 .filter(target -> existingTargets.isEmpty())
-                .min(Comparator.comparing(
-                                (String target) -> queue.getAttribution().hasMainlineFaultOn(List.of(target)))
-                        .thenComparing(target -> failedCheckIdsBySubstitute.getOrDefault(target, 0L)))
+                .map(target -> new Substitute(queue.getName(), target))
+                .min(Comparator.comparing((Substitute substitute) ->
+                                queue.getAttribution().hasMainlineFaultOn(List.of(substitute.target())))
+                        .thenComparing(substitute -> failedCheckIdsBySubstitute.getOrDefault(substitute, 0L)))
                 .orElse(null);
     }
 
-    private AcceptedBranch readBranch(ChangeId id) {
-        return AcceptedBranch.fromSubmission(Objects.requireNonNull(store.findSubmission(id)));
+    private AcceptedBranch readBranch(QueueView queue, ChangeId id) {
+        return AcceptedBranch.fromSubmission(
+                Objects.requireNonNull(store.getSubmissionView(queue.getName()).findSubmission(id)));
     }
 
-    private boolean hasRepository() {
-        return store.getView().getMainline().getMode() == QueueMode.GIT;
+    private QueueView getQueue(Run run) {
+        return Objects.requireNonNull(
+                store.getView().getCluster().findQueue(run.getLedger().getQueue()));
+    }
+
+    private static boolean hasRepository(QueueView queue) {
+        return queue.getMainline().getMode() == QueueMode.GIT;
     }
 }

@@ -1,18 +1,21 @@
 package io.mergeq.coordinator.lease;
 
+import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.coordinator.routing.CommandExecutor;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.RunSpec;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.ClusterLedger;
+import io.mergeq.core.state.Run;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
@@ -22,7 +25,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,27 +40,36 @@ public final class BuildDispatcher {
     private static final long PREEMPTION_DELAY_MS = 30_000;
     private static final Logger LOGGER = LoggerFactory.getLogger(BuildDispatcher.class);
 
-    private record Attachment(SessionId session, StartRetries retries) {}
+    private record Attachment(SessionId session, boolean lacksQueueSupport, StartRetries retries) {}
 
     private final EventLoop loop;
     private final QueueStore store;
     private final CommandExecutor commands;
     private final AddedDependencies addedDependencies;
+    private final RepositoryAccessPolicy access;
     private final Set<BuildId> oversizedBuilds = new HashSet<>();
     private final Map<SessionId, WorkerStream> streamsBySession = new HashMap<>();
     private final Map<WorkerStream, Attachment> attachmentsByStream = new HashMap<>();
 
-    public BuildDispatcher(EventLoop loop, QueueStore store, CommandExecutor commands) {
+    /** {@code repositoryConfigs} maps a {@link QueueSettings#repository} to its configuration, which a simulated one lacks. */
+    public BuildDispatcher(
+            EventLoop loop,
+            QueueStore store,
+            CommandExecutor commands,
+            Function<String, Optional<RepositoryConfig>> repositoryConfigs) {
+        this.access = new RepositoryAccessPolicy(store, repositoryConfigs);
         this.loop = loop;
         this.store = store;
         this.commands = commands;
         this.addedDependencies = new AddedDependencies(store);
     }
 
-    public void attachStream(SessionId session, WorkerStream stream) {
+    public void attachStream(WorkerMessage.Heartbeat heartbeat, WorkerStream stream) {
+        SessionId session = heartbeat.session();
         if (findAttachment(stream, session) == null) {
             detachStream(stream);
-            attachmentsByStream.put(stream, new Attachment(session, new StartRetries()));
+            attachmentsByStream.put(
+                    stream, new Attachment(session, heartbeat.limits().lacksQueueSupport(), new StartRetries()));
         }
         streamsBySession.put(session, stream);
     }
@@ -69,11 +83,11 @@ public final class BuildDispatcher {
 
     public void observeEvent(QueueEvent event) {
         addedDependencies.observeEvent(event);
+        access.observeEvent(event);
         if (event instanceof QueueEvent.BuildFunded funded) {
-            dispatchStart(funded.build());
-        } else if (event instanceof QueueEvent.BuildCancelRequested cancel
-                && cancel.build().job() == null) {
-            dispatchCancel(cancel.build());
+            Optional.ofNullable(funded.build().findCommandRun()).ifPresent(this::dispatchStart);
+        } else if (event instanceof QueueEvent.BuildCancelRequested cancel) {
+            Optional.ofNullable(cancel.build().findCommandRun()).ifPresent(this::dispatchCancel);
         } else if (event instanceof QueueEvent.JobUpdated updated) {
             if (updated.run().state() == BuildState.RUNNING) {
                 dispatchStart(updated.run().spec());
@@ -83,15 +97,15 @@ public final class BuildDispatcher {
         }
     }
 
-    private void dispatchStart(BuildSpec spec) {
+    private void dispatchStart(RunSpec spec) {
         WorkerStream stream = streamsBySession.get(spec.session());
-        Build build = getLedger().findChargedBuild(spec.id());
-        if (stream != null && build != null && isRunning(build) && !build.hasJobs()) {
-            sendStart(stream, build);
+        Run run = getLedger().findRun(spec.id());
+        if (stream != null && run != null && run.isRunning()) {
+            sendStart(stream, run);
         }
     }
 
-    private void dispatchCancel(BuildSpec spec) {
+    private void dispatchCancel(RunSpec spec) {
         WorkerStream stream = streamsBySession.get(spec.session());
         if (stream != null) {
             stream.sendMessage(new CoordinatorMessage.CancelBuild(spec.session(), spec.id()));
@@ -112,8 +126,8 @@ public final class BuildDispatcher {
         }
         List<BuildId> runningBuilds = new ArrayList<>();
         List<BuildId> cancellingBuilds = new ArrayList<>();
-        for (Build build : getLedger().getSessionBuilds(heartbeat.session())) {
-            (isRunning(build) ? runningBuilds : cancellingBuilds).add(build.getId());
+        for (Run run : getLedger().getSessionRuns(heartbeat.session())) {
+            (run.isRunning() ? runningBuilds : cancellingBuilds).add(run.getId());
         }
         stream.sendMessage(new CoordinatorMessage.GrantLease(
                 heartbeat.session(),
@@ -126,24 +140,32 @@ public final class BuildDispatcher {
         List<BuildId> absentBuilds =
                 runningBuilds.stream().filter(id -> !knownBuilds.contains(id)).toList();
         for (BuildId id : attachment.retries().selectBuilds(absentBuilds, new BuildId(lastBuildIdAtArrival))) {
-            sendStart(stream, Objects.requireNonNull(getLedger().findChargedBuild(id)));
+            sendStart(stream, Objects.requireNonNull(getLedger().findRun(id)));
         }
     }
 
-    BuildReport correctReport(Build build, BuildReport report) {
-        return addedDependencies.correctReport(build, report);
+    BuildReport correctReport(Run run, BuildReport report) {
+        return addedDependencies.correctReport(run, report);
+    }
+
+    boolean supportsSessionLimits() {
+        return store.getView().getRulesVersion() >= RulesVersion.V5;
+    }
+
+    boolean supportsTestResults() {
+        return store.getView().getRulesVersion() >= RulesVersion.V5;
+    }
+
+    public RunInputs getRunInputs() {
+        return addedDependencies;
     }
 
     long getLastBuildId() {
         return store.getView().getLastBuildId();
     }
 
-    int getRulesVersion() {
-        return store.getView().getRulesVersion();
-    }
-
-    public SlotLedger getLedger() {
-        return store.getView().getLedger();
+    public ClusterLedger getLedger() {
+        return store.getView().getLedger().getCluster();
     }
 
     private @Nullable Attachment findAttachment(WorkerStream stream, SessionId session) {
@@ -151,36 +173,40 @@ public final class BuildDispatcher {
         return attachment != null && attachment.session().equals(session) ? attachment : null;
     }
 
-    private void sendStart(WorkerStream stream, Build build) {
-        if (oversizedBuilds.contains(build.getId())) {
+    private void sendStart(WorkerStream stream, Run run) {
+        if (oversizedBuilds.contains(run.getId())) {
             return;
         }
-        BuildRequestLimit.reduceRequest(addedDependencies.createRequest(build))
+        BuildRequest complete = access.addAccess(addedDependencies.createRequest(run));
+        if (complete.needsQueueSupport()
+                && Objects.requireNonNull(attachmentsByStream.get(stream)).lacksQueueSupport()) {
+            // The run was funded before the session's limits were known. The worker's report releases its slot.
+            stream.sendMessage(new CoordinatorMessage.CancelBuild(run.getSpec().session(), run.getId()));
+            return;
+        }
+        BuildRequestLimit.reduceRequest(complete)
                 .ifPresentOrElse(
-                        request -> stream.sendMessage(new CoordinatorMessage.StartBuild(
-                                build.getSpec().session(), request)),
-                        () -> schedulePreemption(build));
+                        request -> stream.sendMessage(
+                                new CoordinatorMessage.StartBuild(run.getSpec().session(), request)),
+                        () -> schedulePreemption(run));
     }
 
     /** A path that is funded again omits the dependencies that have landed since, so its request eventually fits. */
-    private void schedulePreemption(Build build) {
-        BuildId id = build.getId();
+    private void schedulePreemption(Run run) {
+        BuildId id = run.getId();
         LOGGER.warn(
                 "Build {} of {} will not start: the payloads of its dependencies exceed {} bytes",
                 id,
-                build.getSpec().head(),
+                run.getSpec().head(),
                 BuildRequestLimit.MAX_DEPENDENCY_PAYLOAD_BYTES);
         oversizedBuilds.add(id);
         loop.scheduleTask(
                 PREEMPTION_DELAY_MS,
                 () -> loop.handleCompletion(
-                        commands.executeCommand(new Command.PreemptBuild(
-                                Objects.requireNonNullElse(build.getSpec().parent(), id))),
+                        commands.executeCommand(Command.InQueue.addressCommand(
+                                run.getLedger().getQueue(),
+                                new Command.PreemptBuild(run.getSpec().build()))),
                         rejection -> oversizedBuilds.remove(id),
                         error -> oversizedBuilds.remove(id)));
-    }
-
-    private static boolean isRunning(Build build) {
-        return build.getRecord().state() == BuildState.RUNNING;
     }
 }

@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.lease;
 
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.WorkerSession;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

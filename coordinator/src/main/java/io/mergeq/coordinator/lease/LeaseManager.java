@@ -3,12 +3,11 @@ package io.mergeq.coordinator.lease;
 import io.mergeq.coordinator.ControlSettings;
 import io.mergeq.coordinator.clock.QueueClock;
 import io.mergeq.coordinator.routing.CommandExecutor;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.SlotLedger;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.peer.RenewalResult;
 import java.util.ArrayList;
@@ -21,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -54,7 +52,7 @@ public final class LeaseManager {
     private final SlotLedger ledger;
     private final Supplier<CompletableFuture<Void>> leadershipCheck;
     private final ToLongFunction<WorkerSession> suspectedDurationMs;
-    private final IntSupplier rulesVersion;
+
     private final CommandExecutor commands;
     /** The tick of each session's last renewal. A session leaves this map when its expiry is decided. */
     private final Map<SessionId, Long> renewalTicks = new LinkedHashMap<>();
@@ -86,7 +84,6 @@ public final class LeaseManager {
             SlotLedger ledger,
             Supplier<CompletableFuture<Void>> leadershipCheck,
             ToLongFunction<WorkerSession> suspectedDurationMs,
-            IntSupplier rulesVersion,
             CommandExecutor commands) {
         this.loop = loop;
         this.clock = clock;
@@ -94,7 +91,7 @@ public final class LeaseManager {
         this.ledger = ledger;
         this.leadershipCheck = leadershipCheck;
         this.suspectedDurationMs = suspectedDurationMs;
-        this.rulesVersion = rulesVersion;
+
         this.commands = commands;
         ledger.getSessions().forEach(session -> renewalTicks.put(session.id(), 0L));
         ledger.getSessions().stream()
@@ -214,7 +211,7 @@ public final class LeaseManager {
         boolean hasRenewed = !session.suspected()
                 && !inheritedSilenceMs.containsKey(session.id())
                 && Math.max(0, silentMs) < session.silentMs();
-        if ((hasGrown || hasRenewed) && rulesVersion.getAsInt() >= RulesVersion.V4) {
+        if (hasGrown || hasRenewed) {
             proposeCommand(
                     session.id(),
                     new Command.RecordSilence(session.id(), session.suspected(), hasGrown ? silentMs : 0));

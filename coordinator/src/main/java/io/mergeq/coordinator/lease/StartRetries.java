@@ -1,6 +1,6 @@
 package io.mergeq.coordinator.lease;
 
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.mergeq.coordinator.lease;
 
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.WorkerSession;
 import io.mergeq.loop.EventLoop;
 import java.util.HashMap;
 import java.util.Map;

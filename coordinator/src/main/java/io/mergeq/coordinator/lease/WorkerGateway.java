@@ -3,11 +3,11 @@ package io.mergeq.coordinator.lease;
 import io.mergeq.coordinator.routing.Batcher;
 import io.mergeq.coordinator.routing.CommandExecutor;
 import io.mergeq.coordinator.routing.LeaderService;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.SessionLimits;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.Run;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.peer.RenewalResult;
 import io.mergeq.protocol.session.CoordinatorMessage;
@@ -60,11 +60,11 @@ public final class WorkerGateway {
         if (message instanceof WorkerMessage.Heartbeat heartbeat) {
             receiveHeartbeat(stream, heartbeat);
         } else if (message instanceof WorkerMessage.ReportBuild report) {
-            Build build = dispatcher.getLedger().findChargedBuild(report.build());
-            if (build != null) {
+            Run run = dispatcher.getLedger().findRun(report.build());
+            if (run != null) {
                 executeCommand(
                         new Command.FinishBuild(
-                                report.build(), session, dispatcher.correctReport(build, report.report())),
+                                report.build(), session, dispatcher.correctReport(run, report.report())),
                         () -> {});
             }
             if (report.closesSession()) {
@@ -85,21 +85,29 @@ public final class WorkerGateway {
 
     private void receiveHeartbeat(WorkerStream stream, WorkerMessage.Heartbeat heartbeat) {
         SessionId session = heartbeat.session();
-        dispatcher.attachStream(session, stream);
+        dispatcher.attachStream(heartbeat, stream);
         Runnable requestRenewal =
                 () -> renewals.addItem(new Renewal(stream, heartbeat, dispatcher.getLastBuildId()), 1);
         WorkerSession stored = dispatcher.getLedger().findSession(session);
         // The stored labels are the launcher's for a CI job, and empty for a session from before rules version 3.
-        if (stored == null
-                ? heartbeat.opening()
-                : dispatcher.getRulesVersion() >= RulesVersion.V3
-                        && !stored.labels().equals(heartbeat.labels())) {
+        if (stored == null ? heartbeat.opening() : !stored.labels().equals(heartbeat.labels())) {
             executeCommand(
                     new Command.OpenSession(
                             session, heartbeat.workerName(), heartbeat.slotCount(), leaseMs, heartbeat.labels()),
                     requestRenewal);
         } else {
             requestRenewal.run();
+        }
+        if (dispatcher.supportsSessionLimits()
+                && !heartbeat.limits().equals(stored == null ? SessionLimits.NONE : stored.getLimits())) {
+            executeCommand(new Command.SetSessionLimits(session, heartbeat.limits()), () -> {});
+        }
+        if (dispatcher.supportsTestResults()) {
+            for (WorkerMessage.RunFailures failures : heartbeat.failures()) {
+                if (dispatcher.getLedger().findRun(failures.build()) != null) {
+                    executeCommand(new Command.ReportFailures(failures.build(), session, failures.tests()), () -> {});
+                }
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 package io.mergeq.coordinator.logs;
 
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
 import io.mergeq.protocol.logs.LogChunk;
 import java.io.IOException;
 import java.util.Optional;

@@ -5,14 +5,15 @@ import io.mergeq.config.WorkerCredential;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.rpc.WorkerAuthenticator;
 import io.mergeq.coordinator.storage.CursorExpiredException;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.JobStatus;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.JobStatus;
+import io.mergeq.core.state.Build;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /**
  * Decides whether a worker's credential may supply a build's log. The ledger forgets a build's session when it releases
@@ -39,8 +40,10 @@ final class BuildOwnership {
     Relation findCallerRelation(BuildId id) {
         WorkerCredential caller = WorkerAuthenticator.getCaller();
         try {
-            Optional<RecentBuildIndex.Owner> running =
-                    findRunningBuild(id).map(BuildRecord::spec).map(RecentBuildIndex.Owner::of);
+            Optional<RecentBuildIndex.Owner> running = service.readState(view -> Optional.ofNullable(
+                                    view.getLedger().getCluster().findRun(id))
+                            .map(run -> RecentBuildIndex.Owner.of(run.getSpec())))
+                    .join();
             Optional<RecentBuildIndex.Owner> owner = running.isPresent() ? running : recentBuilds.findOwner(id);
             if (owner.isEmpty() || !caller.ownsSession(owner.get().session().value())) {
                 return Relation.NONE;
@@ -75,7 +78,9 @@ final class BuildOwnership {
     }
 
     private Optional<BuildRecord> findRunningBuild(BuildId id) {
-        return service.readState(view -> Optional.ofNullable(view.getLedger().findChargedBuild(id))
+        return service.readState(view -> view.getCluster().getQueues().stream()
+                        .flatMap(queue -> Stream.ofNullable(queue.getLedger().findChargedBuild(id)))
+                        .findFirst()
                         .map(Build::getRecord))
                 .join();
     }

@@ -1,42 +1,34 @@
 package io.mergeq.coordinator.logs;
 
 import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.ListenableFuture;
 import com.google.protobuf.ByteString;
-import io.grpc.Channel;
+import io.mergeq.api.BuildTests;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.rpc.WorkerAuthenticator;
 import io.mergeq.coordinator.storage.CursorExpiredException;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.mainline.QueueMode;
-import io.mergeq.protocol.logs.BuildLogProto;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.QueueMode;
 import io.mergeq.protocol.logs.LogChunk;
-import io.mergeq.protocol.logs.LogReadServiceGrpc;
 import io.mergeq.replication.NodeTransport;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Reads a log from the build's worker, or else from the local disk, or else from whichever peer answers first with a copy.
  * None of these needs a leader.
  */
-public final class ClusterLogStore implements BuildLogReader {
+public final class ClusterLogStore implements BuildLogReader, BuildTestStore {
     private static final long MAX_FAILED_LOG_BYTES = 4L << 30;
     private static final long MAX_OTHER_LOG_BYTES = 1L << 30;
-    private static final long PEER_TIMEOUT_MS = 1_500;
 
     private final QueueService service;
     private final RecentBuildIndex recentBuilds;
     private final LiveLogEndpoint liveLogs;
     private final LocalLogStore localStore;
-    private final NodeTransport transport;
+    private final PeerLogs peers;
+    private final BuildTestStore tests;
     private final StoredLogCache storedLogs = new StoredLogCache(this::findStoredLog);
 
     private ClusterLogStore(
@@ -49,7 +41,8 @@ public final class ClusterLogStore implements BuildLogReader {
         this.recentBuilds = recentBuilds;
         this.liveLogs = liveLogs;
         this.localStore = localStore;
-        this.transport = transport;
+        this.peers = new PeerLogs(transport);
+        this.tests = new ClusterTestStore(localStore, peers::readCopies);
     }
 
     /** Opens the logs in {@code dataDirectory}, and adds their services to {@code transport}. */
@@ -78,6 +71,16 @@ public final class ClusterLogStore implements BuildLogReader {
                 : findChunk(build, offset);
     }
 
+    @Override
+    public Optional<BuildTests> findTests(BuildId build) throws IOException {
+        return tests.findTests(selectSource(build));
+    }
+
+    @Override
+    public void addTests(BuildId build, BuildTests newTests) throws IOException {
+        tests.addTests(build, newTests);
+    }
+
     private Optional<LogChunk> findChunk(BuildId build, long offset) throws IOException {
         BuildId source = selectSource(build);
         Optional<LogChunk> liveChunk = liveLogs.findChunk(source, offset);
@@ -98,13 +101,17 @@ public final class ClusterLogStore implements BuildLogReader {
 
     private Optional<byte[]> findStoredLog(BuildId build) throws IOException {
         Optional<byte[]> localCopy = localStore.findLog(build);
-        return localCopy.isPresent() ? localCopy : findPeerCopy(build);
+        return localCopy.isPresent()
+                ? localCopy
+                : peers.readCopies(BuildFile.forLog(build), 1).stream().findFirst();
     }
 
     /** Returns false for a simulated build, which never has a log. */
     private boolean isRunningCommand(BuildId id) throws IOException {
         try {
-            return service.readState(view -> view.getLedger().findChargedBuild(id) != null
+            return service.readState(view -> (view.getLedger().getCluster().findRun(id) != null
+                                    || view.getCluster().getQueues().stream()
+                                            .anyMatch(queue -> queue.getLedger().findChargedBuild(id) != null))
                             && view.getMainline().getMode() == QueueMode.GIT)
                     .join();
         } catch (CompletionException e) {
@@ -113,36 +120,5 @@ public final class ClusterLogStore implements BuildLogReader {
                             + Throwables.getRootCause(e).getMessage(),
                     e);
         }
-    }
-
-    private Optional<byte[]> findPeerCopy(BuildId build) throws IOException {
-        BuildLogProto.ReadLogRequest request = BuildLogProto.ReadLogRequest.newBuilder()
-                .setBuildId(build.value())
-                .build();
-        List<Channel> peers =
-                transport.getPeerIds().stream().map(transport::getPeerChannel).toList();
-        List<ListenableFuture<BuildLogProto.ReadLogResponse>> responses = peers.stream()
-                .map(peer -> LogReadServiceGrpc.newFutureStub(peer)
-                        .withDeadlineAfter(PEER_TIMEOUT_MS, TimeUnit.MILLISECONDS)
-                        .readLog(request))
-                .toList();
-        int errorCount = 0;
-        for (Future<BuildLogProto.ReadLogResponse> response : Futures.inCompletionOrder(responses)) {
-            try {
-                if (response.get().hasContent()) {
-                    return Optional.of(response.get().getContent().toByteArray());
-                }
-            } catch (ExecutionException e) {
-                errorCount++;
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new IOException("interrupted while reading the log of build " + build, e);
-            }
-        }
-        if (errorCount > peers.size() / 2) {
-            throw new IOException("this coordinator has no log of build " + build + ", and " + errorCount + " of its "
-                    + peers.size() + " peers did not answer");
-        }
-        return Optional.empty();
     }
 }

@@ -3,7 +3,7 @@ package io.mergeq.coordinator.logs;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
 import io.mergeq.protocol.logs.BuildLogProto.LiveLogMessage;
 import io.mergeq.protocol.logs.BuildLogProto.LiveLogRequest;
 import io.mergeq.protocol.logs.LiveLogServiceGrpc;

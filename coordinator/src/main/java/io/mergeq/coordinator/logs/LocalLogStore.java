@@ -1,11 +1,11 @@
 package io.mergeq.coordinator.logs;
 
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 
-/** The build logs on this coordinator's disk. Failed builds have their own limit, so other logs never evict theirs. */
+/** The build logs and test reports on this coordinator's disk. Failed builds have their own limit, so other logs never evict theirs. */
 final class LocalLogStore {
     /** Names the format version. */
     private static final String DIRECTORY = "build-logs/v1";
@@ -19,10 +19,23 @@ final class LocalLogStore {
     }
 
     void storeLog(BuildId build, boolean buildFailed, byte[] compressed) throws IOException {
-        (buildFailed ? failedLogs : otherLogs).storeLog(build, compressed);
+        (buildFailed ? failedLogs : otherLogs).storeFile(BuildFile.forLog(build), compressed);
     }
 
     Optional<byte[]> findLog(BuildId build) {
-        return failedLogs.findLog(build).or(() -> otherLogs.findLog(build));
+        return findFile(BuildFile.forLog(build));
+    }
+
+    void storeTests(BuildId build, boolean buildFailed, byte[] compressed) throws IOException {
+        (buildFailed ? failedLogs : otherLogs).storeFile(BuildFile.forTests(build), compressed);
+    }
+
+    /** Returns the JSON of the test reports. */
+    Optional<byte[]> findTests(BuildId build) {
+        return findFile(BuildFile.forTests(build));
+    }
+
+    private Optional<byte[]> findFile(BuildFile file) {
+        return failedLogs.findFile(file).or(() -> otherLogs.findFile(file));
     }
 }

@@ -3,7 +3,7 @@ package io.mergeq.coordinator.logs;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
 import io.mergeq.protocol.logs.BuildLogProto;
 import io.mergeq.protocol.logs.LogCompression;
 import io.mergeq.protocol.logs.LogUploadServiceGrpc;
@@ -42,9 +42,9 @@ final class LogUploadEndpoint extends LogUploadServiceGrpc.LogUploadServiceImplB
     }
 
     private Status tryStoreLog(BuildLogProto.StoreLogRequest request) {
-        if (request.getGzipContent().size() > LogCompression.MAX_LOG_BYTES) {
+        if (Math.max(request.getGzipContent().size(), request.getGzipTests().size()) > LogCompression.MAX_LOG_BYTES) {
             return Status.INVALID_ARGUMENT.withDescription(
-                    "gzip_content exceeds " + LogCompression.MAX_LOG_BYTES + " bytes");
+                    "gzip_content or gzip_tests exceeds " + LogCompression.MAX_LOG_BYTES + " bytes");
         } else if (!permits.tryAcquire()) {
             return Status.RESOURCE_EXHAUSTED.withDescription(MAX_CONCURRENT_UPLOADS + " uploads are in progress");
         }
@@ -55,10 +55,7 @@ final class LogUploadEndpoint extends LogUploadServiceGrpc.LogUploadServiceImplB
                 return Status.PERMISSION_DENIED.withDescription("build " + build + " does not belong to this worker");
             } else if (relation == BuildOwnership.Relation.OWNS_RUNNING_BUILD
                     || store.findLog(build).isEmpty()) {
-                storeContent(
-                        build,
-                        request.getBuildFailed(),
-                        request.getGzipContent().toByteArray());
+                storeContent(build, request);
             }
             return Status.OK;
         } catch (StatusRuntimeException e) {
@@ -72,11 +69,20 @@ final class LogUploadEndpoint extends LogUploadServiceGrpc.LogUploadServiceImplB
     }
 
     /** Verdicts and faults name builds, so a build with jobs gets the log of the job that decides it. */
-    private void storeContent(BuildId build, boolean failed, byte[] content) throws IOException {
-        Optional<BuildId> parent = ownership.findDecidedBuild(build, failed);
-        store.storeLog(build, failed, content);
+    private void storeContent(BuildId build, BuildLogProto.StoreLogRequest request) throws IOException {
+        Optional<BuildId> parent = ownership.findDecidedBuild(build, request.getBuildFailed());
+        storeFiles(build, request);
         if (parent.isPresent()) {
-            store.storeLog(parent.get(), failed, content);
+            storeFiles(parent.get(), request);
         }
+    }
+
+    /** The log comes last, because its presence makes a late repetition of the upload store nothing. */
+    private void storeFiles(BuildId build, BuildLogProto.StoreLogRequest request) throws IOException {
+        if (!request.getGzipTests().isEmpty()) {
+            store.storeTests(
+                    build, request.getBuildFailed(), request.getGzipTests().toByteArray());
+        }
+        store.storeLog(build, request.getBuildFailed(), request.getGzipContent().toByteArray());
     }
 }

@@ -7,10 +7,11 @@ import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.RunSpec;
+import io.mergeq.core.model.SessionId;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,8 +34,12 @@ final class RecentBuildIndex {
      * @param parent the build of a run
      */
     record Owner(SessionId session, Optional<BuildId> parent) {
-        static Owner of(BuildSpec spec) {
-            return new Owner(spec.session(), Optional.ofNullable(spec.parent()));
+        static Owner of(BuildSpec build) {
+            return new Owner(build.session(), Optional.empty());
+        }
+
+        static Owner of(RunSpec run) {
+            return new Owner(run.session(), run.job() == null ? Optional.empty() : Optional.of(run.build()));
         }
     }
 
@@ -78,11 +83,11 @@ final class RecentBuildIndex {
                 decidingRunsByBuild.put(build, run.id());
             }
         } else if (event instanceof QueueEvent.JobUpdated updated) {
-            BuildSpec run = updated.run().spec();
+            RunSpec run = updated.run().spec();
             BuildResult result = updated.run().result();
             owners.put(run.id(), Owner.of(run));
-            if (run.parent() != null && result != null) {
-                latestRunsByBuild.put(run.parent(), new FinishedRun(run.id(), result));
+            if (result != null) {
+                latestRunsByBuild.put(run.build(), new FinishedRun(run.id(), result));
             }
         }
     }

@@ -2,7 +2,7 @@ package io.mergeq.coordinator.logs;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;

@@ -1,11 +1,10 @@
 package io.mergeq.coordinator.monitoring;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.mergeq.api.mapping.LogEventMapper;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.SequenceIndex;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.SequenceIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -19,8 +18,7 @@ final class EventLogger {
     static void logEvent(LoggedEvent logged, SequenceIndex index) {
         Level level = getLevel(logged.event());
         if (LOG.isEnabledForLevel(level)) {
-            ObjectNode fields = LogEventMapper.toLogEntry(logged.timeMs(), logged.event(), index)
-                    .toJson();
+            ObjectNode fields = logged.toLogEntry(index).toJson();
             fields.remove("time_s");
             LOG.atLevel(level).log("{} {}", fields.remove("type").asText(), fields);
         }
@@ -35,6 +33,7 @@ final class EventLogger {
         return event instanceof QueueEvent.BuildFunded
                         || event instanceof QueueEvent.BuildCancelRequested
                         || event instanceof QueueEvent.JobUpdated
+                        || event instanceof QueueEvent.TargetFailed
                         || event instanceof QueueEvent.ChangeAccepted
                 ? Level.DEBUG
                 : Level.INFO;

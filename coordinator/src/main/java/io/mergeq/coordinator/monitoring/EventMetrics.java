@@ -3,9 +3,10 @@ package io.mergeq.coordinator.monitoring;
 import io.mergeq.api.ApiJson;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.QueueName;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
@@ -24,13 +25,12 @@ final class EventMetrics {
 
     private final MeterRegistry registry;
     private final Timer landLatency;
+    private final Timer clusterLandLatency;
 
     EventMetrics(MeterRegistry registry) {
         this.registry = registry;
-        this.landLatency = Timer.builder("mergeq.land.latency")
-                .description("Time from acceptance to landing")
-                .serviceLevelObjectives(LATENCY_BUCKET_BOUNDS.toArray(Duration[]::new))
-                .register(registry);
+        this.landLatency = createLatencyTimer(registry, "mergeq.land.latency", "the default queue");
+        this.clusterLandLatency = createLatencyTimer(registry, "mergeq.cluster.land.latency", "any queue");
         // Prometheus computes no increase for the first sample of a series, so every series starts at 0.
         for (BuildKind kind : BuildKind.values()) {
             for (BuildResult result : BuildResult.values()) {
@@ -57,9 +57,21 @@ final class EventMetrics {
                     updated.run().getDurationMs());
         } else if (logged.event() instanceof QueueEvent.ChangeResolved resolved
                 && resolved.outcome().verdict().state() == FinalState.LANDED) {
-            landLatency.record(
-                    Duration.ofMillis(logged.timeMs() - resolved.outcome().acceptedAtMs()));
+            Duration latency = Duration.ofMillis(logged.timeMs()
+                    - resolved.outcome().acceptedAtMs()
+                    + resolved.outcome().spec().admissionDelayMs());
+            clusterLandLatency.record(latency);
+            if (logged.queue().equals(QueueName.DEFAULT)) {
+                landLatency.record(latency);
+            }
         }
+    }
+
+    private static Timer createLatencyTimer(MeterRegistry registry, String name, String scope) {
+        return Timer.builder(name)
+                .description("Time from qualifying to landing in " + scope)
+                .serviceLevelObjectives(LATENCY_BUCKET_BOUNDS.toArray(Duration[]::new))
+                .register(registry);
     }
 
     private void countBuilds(BuildKind kind, BuildResult result, int buildCount, long slotTimeMs) {

@@ -3,7 +3,7 @@ package io.mergeq.coordinator.monitoring;
 import io.mergeq.api.ClusterStatus.LostWorker;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.model.WorkerSession;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;

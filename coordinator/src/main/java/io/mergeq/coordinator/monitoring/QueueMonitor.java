@@ -9,6 +9,7 @@ import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
@@ -42,6 +43,7 @@ public final class QueueMonitor implements AutoCloseable {
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final EventMetrics eventMetrics = new EventMetrics(registry);
     private final StateMetrics stateMetrics;
+    private final ClusterMetrics clusterMetrics;
     private final Thread thread = new Thread(this::monitorQueue, "queue-monitor");
     private long cursor;
     private long readySequence;
@@ -50,6 +52,7 @@ public final class QueueMonitor implements AutoCloseable {
         this.service = service;
         this.lostWorkers = new LostWorkers(clock);
         this.stateMetrics = new StateMetrics(registry, service, clock);
+        this.clusterMetrics = new ClusterMetrics(registry, service, health, clock);
         for (HealthProblem.Kind kind : HealthProblem.Kind.values()) {
             Gauge.builder("mergeq.problem", () -> health.findProblem(kind).isPresent() ? 1 : 0)
                     .description("1 while 'mergeq status' shows the problem")
@@ -67,6 +70,10 @@ public final class QueueMonitor implements AutoCloseable {
         monitor.thread.setDaemon(true);
         monitor.thread.start();
         return monitor;
+    }
+
+    public void addMetrics(MeterBinder metrics) {
+        metrics.bindTo(registry);
     }
 
     /** Returns the metrics in the Prometheus text format. */
@@ -94,6 +101,7 @@ public final class QueueMonitor implements AutoCloseable {
                 try {
                     readNewEvents();
                     stateMetrics.sampleQueue();
+                    clusterMetrics.sampleQueues();
                 } catch (ExecutionException e) {
                     LOG.debug("Cannot sample the queue; its metrics keep their values", e);
                 } catch (CursorExpiredException | RuntimeException e) {

@@ -3,12 +3,12 @@ package io.mergeq.coordinator.monitoring;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.replication.ReplicationStatus;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.function.ToDoubleFunction;
 
-/** The metrics that are sampled from the queue and from this node's Raft status. A scrape reads the latest sample. */
+/** The metrics that are sampled from the default queue, the ledger and this node's Raft status. A scrape reads the latest sample. */
 final class StateMetrics {
     private record Series(String name, String description, Tags tags, ToDoubleFunction<QueueView> reader) {}
 
@@ -50,11 +50,11 @@ final class StateMetrics {
         addSeries(
                 "mergeq.budget.requested",
                 "Requested budget",
-                queue -> queue.getLedger().getBudget());
+                queue -> queue.getLedger().getCluster().getBudget());
         addSeries(
                 "mergeq.budget.effective",
                 "Budget in force while builds drain",
-                queue -> queue.getLedger().getEffectiveBudget());
+                queue -> queue.getLedger().getCluster().getEffectiveBudget());
         addSeries(
                 "mergeq.workers",
                 "Open worker sessions",
@@ -70,7 +70,7 @@ final class StateMetrics {
         addSeries(
                 "mergeq.workers.quarantined",
                 "Workers whose builds keep failing",
-                queue -> StatusMapper.indexQuarantines(queue.getAttribution()).size());
+                queue -> StatusMapper.indexQuarantines(queue.getCluster()).size());
         addSeries(
                 "mergeq.outage",
                 "1 if every build fails",
@@ -78,7 +78,7 @@ final class StateMetrics {
         addSeries(
                 "mergeq.workers.drained",
                 "Drained worker names",
-                queue -> queue.getLedger().getDrainedWorkers().size());
+                queue -> queue.getLedger().getCluster().getDrainedWorkers().size());
         addSeries(
                 "mergeq.worker.slots",
                 "Slots of open worker sessions",
@@ -110,7 +110,7 @@ final class StateMetrics {
                 addSeries(
                         "mergeq.builds",
                         "Builds that hold slots",
-                        queue -> queue.getLedger().countBuilds(kind, state),
+                        queue -> queue.getLedger().getCluster().countRuns(kind, state),
                         "kind",
                         ApiJson.formatEnum(kind),
                         "state",

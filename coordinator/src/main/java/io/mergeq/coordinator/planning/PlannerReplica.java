@@ -1,16 +1,24 @@
 package io.mergeq.coordinator.planning;
 
+import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.clock.QueueClock;
 import io.mergeq.coordinator.storage.QueueCopy;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.coordinator.storage.StoreFollower;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.Transition;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
-import io.mergeq.planner.attribution.AttributingPlanner;
+import io.mergeq.planner.cluster.ClusterPlanner;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +42,7 @@ public final class PlannerReplica {
     public PlannerReplica(EventLoop plannerLoop, QueueStore store, Policy policy) {
         this.plannerLoop = plannerLoop;
         this.queue = new QueueCopy(store.getHistory());
-        this.planner = new RebuildingPlanner(() -> new AttributingPlanner(
-                queue.getView(),
-                policy.createPlanner(queue.getView(), queue.getRecentOutcomes(Policy.RECENT_OUTCOME_COUNT))));
+        this.planner = new RebuildingPlanner(() -> createPlanner(policy));
         this.follower = new StoreFollower(plannerLoop, store, queue, this::observeTransition, () -> {
             planner.rebuildPlanner();
             requestRound();
@@ -48,8 +54,10 @@ public final class PlannerReplica {
         return follower;
     }
 
-    public <T> CompletableFuture<T> readPlanner(BiFunction<QueueView, Planner, T> reader) {
-        return CompletableFuture.supplyAsync(() -> reader.apply(queue.getView(), planner), plannerLoop);
+    public <T> CompletableFuture<T> readPlanner(QueueName name, BiFunction<QueueView, Planner, T> reader) {
+        return CompletableFuture.supplyAsync(
+                () -> reader.apply(QueueService.requireQueue(queue.getView().getCluster(), name), planner),
+                plannerLoop);
     }
 
     /** Starts planning rounds, and returns the action that stops them. */
@@ -70,6 +78,25 @@ public final class PlannerReplica {
 
     public MeterBinder getMetrics() {
         return metrics;
+    }
+
+    /** A defect in the planner of one queue discards only that planner. */
+    private Planner createPlanner(Policy policy) {
+        Map<QueueName, List<ChangeOutcome>> outcomesByQueue = queue.getRecentOutcomes(Policy.RECENT_OUTCOME_COUNT);
+        return new ClusterPlanner(queue.getView().getCluster(), view -> {
+            List<ChangeOutcome> outcomes =
+                    Objects.requireNonNullElse(outcomesByQueue.remove(view.getName()), List.of());
+            Queue<List<ChangeOutcome>> unusedOutcomes = new ArrayDeque<>(List.of(outcomes));
+            return new RebuildingPlanner(() -> {
+                List<ChangeOutcome> recent =
+                        unusedOutcomes.isEmpty() ? readRecentOutcomes(view) : unusedOutcomes.remove();
+                return ClusterPlanner.createQueuePlanner(view, policy.createPlanner(view, recent), recent);
+            });
+        });
+    }
+
+    private List<ChangeOutcome> readRecentOutcomes(QueueView view) {
+        return queue.getRecentOutcomes(Policy.RECENT_OUTCOME_COUNT).getOrDefault(view.getName(), List.of());
     }
 
     private void observeTransition(Transition transition) {

@@ -1,9 +1,11 @@
 package io.mergeq.coordinator.planning;
 
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.state.PendingChange;
 import io.mergeq.planner.Planner;
+import io.mergeq.planner.SlotAllowance;
+import io.mergeq.planner.SlotDemand;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,8 @@ final class RebuildingPlanner implements Planner {
 
     private final Supplier<Planner> factory;
     private @Nullable Planner delegate;
+    private @Nullable SlotAllowance allowance;
+    private SlotDemand demand = SlotDemand.NONE;
     private long nextRoundAtMs = Long.MAX_VALUE;
 
     RebuildingPlanner(Supplier<Planner> factory) {
@@ -62,14 +66,29 @@ final class RebuildingPlanner implements Planner {
     public List<Command> planRound(long nowMs) {
         try {
             Planner planner = getOrCreatePlanner();
+            if (allowance != null) {
+                planner.setAllowance(allowance);
+            }
             List<Command> commands = planner.planRound(nowMs);
+            demand = planner.getDemand();
             nextRoundAtMs = planner.getNextRoundAtMs();
             return commands;
         } catch (RuntimeException e) {
             discardPlanner(e);
+            demand = SlotDemand.NONE;
             nextRoundAtMs = nowMs + RETRY_DELAY_MS;
             return List.of();
         }
+    }
+
+    @Override
+    public void setAllowance(SlotAllowance allowance) {
+        this.allowance = allowance;
+    }
+
+    @Override
+    public SlotDemand getDemand() {
+        return demand;
     }
 
     /** Returns the time that the latest round requested. */

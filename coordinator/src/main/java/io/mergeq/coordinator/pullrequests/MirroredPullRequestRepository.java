@@ -7,9 +7,11 @@ import io.mergeq.codehost.Caches;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.reconciler.PullRequestRepository;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.RollbackState;
 import io.mergeq.git.ApprovedDiff;
 import io.mergeq.git.BranchRemover;
 import io.mergeq.git.CommitFiles;
@@ -21,12 +23,14 @@ import io.mergeq.git.Mirror;
 import io.mergeq.git.submission.AcceptedBranch;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
 /** Answers the reconciler's questions about commits from the coordinator's mirror, and caches the answers that cannot change. */
 public final class MirroredPullRequestRepository implements PullRequestRepository {
     private static final int MAX_CACHED_PATH_COUNT = 500_000;
+    private static final int MAX_CACHED_COMPARISON_COUNT = 10_000;
 
     private final QueueService service;
     private final Mirror mirror;
@@ -38,6 +42,8 @@ public final class MirroredPullRequestRepository implements PullRequestRepositor
             .build();
     private final Cache<List<Object>, String> textsByQuery =
             CacheBuilder.newBuilder().maximumSize(2).build();
+    private final Cache<List<Object>, Boolean> equalityByQuery =
+            CacheBuilder.newBuilder().maximumSize(MAX_CACHED_COMPARISON_COUNT).build();
     private volatile boolean inspectedSinceStart;
     private volatile String fetchedMainline = "";
 
@@ -59,16 +65,40 @@ public final class MirroredPullRequestRepository implements PullRequestRepositor
     @Override
     public List<String> listUnshownPaths(ChangeId id, Instant time) {
         return loadPaths(List.of(id, time), () -> {
-            String commit = fetchRecordedMainline();
-            // A new leader's mirror may lag.
-            if (!commit.equals(fetchedMainline) && !mirror.isOnMainline(commit)) {
-                mirror.fetchMainline();
-            }
-            fetchedMainline = commit;
-            String knownTip =
-                    new RecordedTips(service.getHistory()).findTipAt(time).orElse(commit);
+            String knownTip = fetchTipsSince(time);
             return diffs.listUnshownPaths(fetchChange(id), time, knownTip, landed -> hasLandedBefore(landed, time));
         });
+    }
+
+    @Override
+    public boolean hasSameDiff(String approvedCommit, Instant time, String head, String targetTip) {
+        return Caches.loadValue(
+                equalityByQuery,
+                List.of(approvedCommit, time, head, targetTip),
+                () -> runTask(() -> {
+                    if (targetTip.isEmpty() || !mirror.tryFetchCommits(List.of(approvedCommit, head, targetTip))) {
+                        return false;
+                    }
+                    String knownTip = fetchTipsSince(time);
+                    if (!mirror.isOnMainline(targetTip)) {
+                        mirror.fetchMainline();
+                    }
+                    return diffs.hasSameDiff(
+                            approvedCommit, head, time, knownTip, landed -> hasLandedBefore(landed, time));
+                }));
+    }
+
+    /** Brings the mirror's mainline up to the recorded one, and returns a tip that it had before {@code time}. */
+    private String fetchTipsSince(Instant time) throws GitException {
+        String commit = fetchRecordedMainline();
+        // A new leader's mirror may lag.
+        if (!commit.equals(fetchedMainline) && !mirror.isOnMainline(commit)) {
+            mirror.fetchMainline();
+        }
+        fetchedMainline = commit;
+        return new RecordedTips(service.getHistory(), service.getQueueName())
+                .findTipAt(time)
+                .orElse(commit);
     }
 
     /** An unknown change belongs to an earlier cluster. */
@@ -100,8 +130,34 @@ public final class MirroredPullRequestRepository implements PullRequestRepositor
 
     @Override
     public boolean lacksLanding(String hostTip, String landing) {
-        return !runTask(() -> mirror.tryFetchCommits(List.of(hostTip, landing)) && mirror.isAncestor(landing, hostTip))
-                && isOnMainline(landing);
+        return !hasLanding(hostTip, landing) && isOnMainline(landing);
+    }
+
+    @Override
+    public LandingStatus readLandingStatus(String hostTip, Verdict.Landed landing) {
+        String commit = Objects.requireNonNull(landing.commit());
+        if (readRollbacks().isLossUnresolved(landing.mainlineIndex())) {
+            return LandingStatus.UNRESOLVED;
+        }
+        if (hasLanding(hostTip, commit) || isOnMainline(commit)) {
+            return LandingStatus.CONFIRMED;
+        }
+        // Until the queue has followed the remote, the cause is unknown.
+        if (!isMainlineInspected(/* current= */ true)) {
+            return LandingStatus.UNRESOLVED;
+        }
+        if (readRollbacks().isLossAccepted(landing.mainlineIndex())) {
+            return LandingStatus.LOST;
+        }
+        return LandingStatus.CONFIRMED;
+    }
+
+    private boolean hasLanding(String hostTip, String landing) {
+        return runTask(() -> mirror.tryFetchCommits(List.of(hostTip, landing)) && mirror.isAncestor(landing, hostTip));
+    }
+
+    private RollbackState readRollbacks() {
+        return service.readState(queue -> queue.getMainline().getRollbacks()).join();
     }
 
     @Override

@@ -5,13 +5,14 @@ import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.core.event.MainlineEvent;
+import io.mergeq.core.model.QueueName;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
 /** Finds the mainline's former tips in the event log. The queue records a push only after it has happened. */
-record RecordedTips(HistoryReader history) {
+record RecordedTips(HistoryReader history, QueueName queue) {
     private static final int PAGE_SIZE = 256;
 
     /** Returns the tip from which the first move after {@code time} started, or empty if the mainline has not moved since. */
@@ -22,11 +23,12 @@ record RecordedTips(HistoryReader history) {
                     !page.isEmpty();
                     page = history.readEvents(sequence, PAGE_SIZE)) {
                 for (LoggedEvent logged : page) {
-                    if (logged.event() instanceof MainlineEvent.MainlineUpdated updated) {
+                    boolean isOwn = logged.queue().equals(queue);
+                    if (isOwn && logged.event() instanceof MainlineEvent.MainlineUpdated updated) {
                         return Optional.of(Objects.requireNonNullElse(
                                 updated.update().oldCommit(), updated.update().commit()));
                     }
-                    if (logged.event() instanceof MainlineEvent.LandingBegun begun) {
+                    if (isOwn && logged.event() instanceof MainlineEvent.LandingBegun begun) {
                         return Optional.of(begun.intent().baseCommit());
                     }
                     sequence = logged.sequence();

@@ -17,19 +17,22 @@ import io.mergeq.coordinator.reporting.ChangeExplainer;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.coordinator.storage.Page;
 import io.mergeq.coordinator.submission.BranchService;
+import io.mergeq.coordinator.submission.ChangeConfirmer;
 import io.mergeq.coordinator.submission.PendingChangeLimit;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.Priority;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.git.PullRequestOrigin;
-import io.mergeq.git.submission.AcceptedBranch;
 import io.mergeq.git.submission.BranchRequest;
 import io.mergeq.git.submission.InvalidBranchException;
 import io.mergeq.git.submission.SubmissionResult;
@@ -41,7 +44,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /** Adapts a {@link QueueService} and branch submission to the reconciler's interface. */
 record ReplicatedPullRequestQueue(
@@ -50,7 +53,8 @@ record ReplicatedPullRequestQueue(
         PendingChangeLimit pendingLimit,
         ChangeExplainer explainer,
         BuildLogReader logs,
-        PullRequestRepository repository)
+        PullRequestRepository repository,
+        Predicate<String> queueBranches)
         implements PullRequestQueue {
     private static final int CONTROL_PAGE_SIZE = 32;
 
@@ -60,27 +64,23 @@ record ReplicatedPullRequestQueue(
     }
 
     @Override
-    public boolean containsChange(ChangeId id) {
-        return findSubmission(id).isPresent();
+    public boolean isQueueBranch(String branch) {
+        return queueBranches.test(branch);
     }
 
     @Override
     public Optional<QueueEntry> findEntry(ChangeId id) {
-        return findSubmission(id).flatMap(submission -> findFinalEntry(id).or(() -> createEntry(submission, null)));
+        return new QueueEntries(service).findEntry(id);
     }
 
     @Override
     public List<QueueEntry> listPendingEntries() {
-        return service.readSubmissions(view -> view.readSubmissionLog(null)).join().requireSubmissions().stream()
-                .flatMap(submission -> createEntry(submission, null).stream())
-                .toList();
+        return new QueueEntries(service).listPendingEntries();
     }
 
     @Override
     public List<QueueEntry> listRecentFinalEntries(int limit) {
-        return service.getHistory().getRecentOutcomes(limit).stream()
-                .flatMap(outcome -> findFinalEntry(outcome.spec().id()).stream())
-                .toList();
+        return new QueueEntries(service).listFinalEntries(limit, 0);
     }
 
     @Override
@@ -111,6 +111,28 @@ record ReplicatedPullRequestQueue(
         } catch (IOException e) {
             return "";
         }
+    }
+
+    @Override
+    public List<FailedTest> listFailedTests(ChangeId id) {
+        return findFailingBuild(id).map(BuildRecord::listFailedTests).orElse(List.of());
+    }
+
+    @Override
+    public Optional<String> findFailedRunUrl(ChangeId id) {
+        return findFailingBuild(id)
+                .filter(build -> build.spec().workerName().equals(WorkerSession.TEAM_CI.workerName()))
+                .map(BuildRecord::jobUrl);
+    }
+
+    private Optional<BuildRecord> findFailingBuild(ChangeId id) {
+        FinalChange change = service.getHistory().findChange(id);
+        if (change == null || !(change.outcome().verdict() instanceof Verdict.Failed failed)) {
+            return Optional.empty();
+        }
+        return change.outcome().builds().stream()
+                .filter(build -> build.spec().id().equals(failed.build()))
+                .findFirst();
     }
 
     @Override
@@ -147,29 +169,34 @@ record ReplicatedPullRequestQueue(
     }
 
     @Override
-    public Optional<String> submitEntry(
-            ChangeId id, String commit, PullRequestOrigin origin, String submitter, String message) {
+    public Answer submitEntry(
+            Attempt attempt, String commit, PullRequestOrigin origin, String submitter, String message) {
+        ChangeId id = attempt.id();
         try {
             pendingLimit.admitBranch(id);
             BranchRequest request = new BranchRequest(id, origin.getHeadRef(), submitter, /* administrator= */ true)
-                    .withPullRequest(origin, commit);
-            // An older coordinator would compute another commit from the message when it completes a landing.
-            if (service.readSubmissions(view -> view.readSubmissionLog(null).rulesVersion())
-                            .join()
-                    >= RulesVersion.V3) {
-                request = request.withCommitMessage(message);
-            }
-            return Futures.getUnchecked(branches.submitBranch(request)) instanceof SubmissionResult.Rejected rejected
-                    ? Optional.of(rejected.rejection().message())
-                    : Optional.empty();
+                    .withPullRequest(origin, commit)
+                    .withCommitMessage(message)
+                    .withPriority(origin.hasLowPriorityLabel() ? Priority.LOW : Priority.NORMAL);
+            return Objects.requireNonNull(Futures.getUnchecked(
+                            branches.startAttempt(request, attempt.progress(), attempt.qualifiedAt())))
+                    .<Answer>map(result -> result instanceof SubmissionResult.Rejected rejected
+                            ? new Answer.Refused(rejected.rejection().message())
+                            : new Answer.Accepted())
+                    .orElseGet(Answer.Analyzing::new);
         } catch (ApiException e) {
-            return Optional.of(String.valueOf(e.getMessage()));
+            return new Answer.Refused(String.valueOf(e.getMessage()));
         } catch (UncheckedExecutionException e) {
             if (e.getCause() instanceof InvalidBranchException invalid) {
-                return Optional.of(String.valueOf(invalid.getMessage()));
+                return new Answer.Refused(String.valueOf(invalid.getMessage()));
             }
             throw e;
         }
+    }
+
+    @Override
+    public void confirmChange(ChangeId id, String actor) {
+        new ChangeConfirmer(service, actor, /* administrator= */ true).confirmChanges(List.of(id));
     }
 
     @Override
@@ -177,28 +204,5 @@ record ReplicatedPullRequestQueue(
         return service.executeCommand(new Command.CancelChange(id, actor, /* administrator= */ true))
                 .join()
                 .isEmpty();
-    }
-
-    private Optional<Submission> findSubmission(ChangeId id) {
-        return service.readSubmissions(view -> Optional.ofNullable(view.findSubmission(id)))
-                .join();
-    }
-
-    private Optional<QueueEntry> findFinalEntry(ChangeId id) {
-        return Optional.ofNullable(service.getHistory().findChange(id))
-                .flatMap(change ->
-                        createEntry(change.toSubmission(), change.outcome().verdict()));
-    }
-
-    private static Optional<QueueEntry> createEntry(Submission submission, @Nullable Verdict verdict) {
-        AcceptedBranch branch = AcceptedBranch.fromSubmission(submission);
-        return Optional.ofNullable(branch.analysis().pullRequest())
-                .map(origin -> new QueueEntry(
-                        branch.getId(),
-                        branch.change().commit(),
-                        branch.analysis().ownCommits(),
-                        submission.spec().parent(),
-                        origin,
-                        verdict));
     }
 }

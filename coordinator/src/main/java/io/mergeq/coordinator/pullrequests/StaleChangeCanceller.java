@@ -1,34 +1,25 @@
 package io.mergeq.coordinator.pullrequests;
 
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.mergeq.codehost.reconciler.PreLandingReview;
 import io.mergeq.codehost.reconciler.PullRequestRepository;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.backup.RestoredQueue;
+import io.mergeq.coordinator.tasks.TaskGroup;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.submission.AcceptedBranch;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Cancels the changes that a connection or disconnection has left unable to land, as soon as this coordinator leads. */
-public final class StaleChangeCanceller implements AutoCloseable {
+public final class StaleChangeCanceller {
     private static final Logger LOGGER = LoggerFactory.getLogger(StaleChangeCanceller.class);
-    private static final long POLL_INTERVAL_MS = 100;
+
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-    private final ScheduledExecutorService executor =
-            Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
-                    .setNameFormat("mergeq-stale-changes")
-                    .setDaemon(true)
-                    .build());
     private final QueueService service;
     private final PullRequestRepository repository;
     private final boolean connected;
@@ -40,38 +31,26 @@ public final class StaleChangeCanceller implements AutoCloseable {
     }
 
     /** {@code connected} says whether the queue lands only pull requests, or only branches. */
-    public static StaleChangeCanceller start(
-            QueueService service, PullRequestRepository repository, boolean connected) {
-        StaleChangeCanceller canceller = new StaleChangeCanceller(service, repository, connected);
-        canceller.executor.execute(canceller::runAttempt);
-        return canceller;
+    public static void start(
+            QueueService service, PullRequestRepository repository, boolean connected, TaskGroup tasks) {
+        tasks.createTask(TaskGroup.Scope.LEADER, new StaleChangeCanceller(service, repository, connected)::runAttempt)
+                .requestStep(0);
     }
 
-    @Override
-    public void close() {
-        executor.shutdownNow();
-    }
-
-    private void runAttempt() {
-        boolean leads = service.getNodeStatus().isLeader();
+    private long runAttempt() {
         try {
-            if (leads && tryCancelChanges()) {
-                return;
+            if (service.getNodeStatus().isLeader() && tryCancelChanges()) {
+                return TaskGroup.NO_DELAY_SET;
             }
         } catch (RuntimeException e) {
             LOGGER.debug("Cancelling stale changes failed and will be repeated", e);
         }
-        if (!executor.isShutdown()) {
-            Future<?> unused = executor.schedule(
-                    this::runAttempt, leads ? RETRY_DELAY.toMillis() : POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
-        }
+        return RETRY_DELAY.toMillis();
     }
 
     boolean tryCancelChanges() {
         // Until an operator resumes a restored queue, its new directory may still lack the connection.
-        if (service.readState(queue -> queue.getLandingPause() != null
-                        && queue.getLandingPause().actor().equals(RestoredQueue.ACTOR))
-                .join()) {
+        if (service.readState(RestoredQueue::hasRestorePause).join()) {
             return false;
         }
         List<Submission> changes =

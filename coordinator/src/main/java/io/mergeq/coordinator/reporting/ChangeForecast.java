@@ -4,7 +4,7 @@ import com.google.common.collect.Comparators;
 import io.mergeq.api.ChangeExplanation.Blocker;
 import io.mergeq.api.ChangeExplanation.Estimate;
 import io.mergeq.api.ChangeExplanation.Node;
-import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.planner.estimate.DependencySnapshot;
 import io.mergeq.planner.estimate.LandEstimate;
 import io.mergeq.planner.estimate.LandEstimator;

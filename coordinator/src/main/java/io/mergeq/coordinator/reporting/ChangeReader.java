@@ -4,11 +4,14 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.SubmissionView;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.RollbackState;
+import io.mergeq.core.state.SubmissionView;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -49,7 +52,16 @@ public record ChangeReader(QueueService service, QueueSource source, ChangeMappe
 
     Optional<ChangeDetail> findFinalChange(ChangeId id) {
         return Optional.ofNullable(service.getHistory().findChange(id))
-                .map(change -> mapper.toDetail(change, readChargedBuilds(change.outcome()), service.getHistory()));
+                .map(change -> mapper.toDetail(
+                        change, readChargedBuilds(change.outcome()), readRollbacks(change), service.getHistory()));
+    }
+
+    private RollbackState readRollbacks(FinalChange change) {
+        return change.outcome().verdict() instanceof Verdict.Landed landed && landed.commit() != null
+                ? source.readQueue((queue, submissions) -> queue.getCluster()
+                                .getRollbacksOf(change.queue(), change.outcome().sequence()))
+                        .join()
+                : RollbackState.EMPTY;
     }
 
     private Set<BuildId> readChargedBuilds(ChangeOutcome outcome) {

@@ -10,15 +10,15 @@ import io.mergeq.api.ChangeState;
 import io.mergeq.api.ChangeSummary;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.state.PendingChange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -35,11 +35,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangeSearch {
     private static final int MAX_CACHED_FILTERS = 10_000;
-    /** Bounds the range of sequences in a filter's matches. */
+    /** Bounds a filter's memory. All queues share the sequences, so those of a small queue are far apart. */
+    private static final int MAX_CACHED_SEQUENCES = 1 << 18;
+
+    /** Moves the range of the cached sequences along with the queue. */
     private static final Duration MAX_FILTER_AGE = Duration.ofHours(1);
 
     private final QueueService service;
     private final RecentOutcomes outcomes;
+    private final int maxCachedSequences;
     private final LoadingCache<Filter, Matches> matchesByFilter = CacheBuilder.newBuilder()
             .maximumSize(MAX_CACHED_FILTERS)
             .expireAfterWrite(MAX_FILTER_AGE)
@@ -54,12 +58,17 @@ public final class ChangeSearch {
     private record Selection(int matchCount, List<ChangeId> ids) {}
 
     public ChangeSearch(QueueService service, RecentOutcomes outcomes) {
+        this(service, outcomes, MAX_CACHED_SEQUENCES);
+    }
+
+    ChangeSearch(QueueService service, RecentOutcomes outcomes, int maxCachedSequences) {
+        this.maxCachedSequences = maxCachedSequences;
         this.service = service;
         this.outcomes = outcomes;
     }
 
     public Map<Request, ChangeSearchPage> searchChanges(Set<Request> requests, long nowMs) {
-        record PendingEntries(List<SearchEntry> entries, long nextSequence) {}
+        record PendingEntries(List<SearchEntry> entries, long firstSequence, long nextSequence) {}
         PendingEntries pending = service.readCopy((queue, submissions) -> new PendingEntries(
                         queue.getPendingAndHeldChanges().stream()
                                 .map(change -> SearchEntry.of(
@@ -67,6 +76,7 @@ public final class ChangeSearch {
                                         change.getSequence(),
                                         ChangeState.PENDING))
                                 .toList(),
+                        queue.getFirstSequence(),
                         queue.getNextSequence()))
                 .join();
         // A change that becomes final between the two reads is in both.
@@ -79,7 +89,8 @@ public final class ChangeSearch {
                 // A later change would make a filter skip those that were accepted before it and are still pending.
                 .filter(entry -> entry.sequence() < pending.nextSequence())
                 .toList();
-        Map<Request, Selection> selections = Maps.toMap(requests, request -> selectChanges(request, entries));
+        Map<Request, Selection> selections =
+                Maps.toMap(requests, request -> selectChanges(request, entries, pending.firstSequence()));
         Map<ChangeId, ChangeSummary> summaries = readSummaries(
                 selections.values().stream()
                         .flatMap(selection -> selection.ids().stream())
@@ -93,12 +104,15 @@ public final class ChangeSearch {
                         selection.ids().stream().map(summaries::get).toList())));
     }
 
-    private Selection selectChanges(Request request, List<SearchEntry> entries) {
+    private Selection selectChanges(Request request, List<SearchEntry> entries, long firstQueueSequence) {
         Matches matches = matchesByFilter.getUnchecked(request.filter());
         List<SearchEntry> selected = matches.selectEntries(entries);
         ChangeId exactId = new ChangeId(request.filter().text());
         FinalChange old = service.getHistory().findChange(exactId);
-        if (old != null && selected.stream().noneMatch(entry -> entry.id().equals(exactId))) {
+        if (old != null
+                && old.queue().equals(service.getQueueName())
+                && old.outcome().sequence() >= firstQueueSequence
+                && selected.stream().noneMatch(entry -> entry.id().equals(exactId))) {
             Optional.of(SearchEntry.of(old)).filter(matches::testEntry).ifPresent(selected::add);
         }
         selected.removeIf(entry -> request.state() != null && entry.state() != request.state());
@@ -114,7 +128,8 @@ public final class ChangeSearch {
     private Map<ChangeId, ChangeSummary> readSummaries(Set<ChangeId> ids, Map<ChangeId, OutcomeDigest> digestsById) {
         Map<ChangeId, ChangeSummary> pending = service.readCopy((queue, submissions) -> ids.stream()
                         .flatMap(id -> Stream.ofNullable(queue.findUndecidedChange(id)))
-                        .collect(Collectors.toMap(PendingChange::getId, ChangeMapper::toSummary)))
+                        .collect(Collectors.toMap(
+                                PendingChange::getId, change -> ChangeMapper.toSummary(change, queue.getName()))))
                 .join();
         return Maps.toMap(
                 ids,
@@ -124,13 +139,11 @@ public final class ChangeSearch {
 
     private ChangeSummary summarizeFinalChange(ChangeId id, @Nullable OutcomeDigest digest) {
         return ChangeMapper.toSummary(
-                digest != null
-                        ? digest.summary()
-                        : FinalChangeSummary.fromOutcome(readOutcome(id), FinalChangeSummary.UNKNOWN_INDEX));
+                digest != null ? digest.summary() : FinalChangeSummary.fromChange(readChange(id)));
     }
 
-    private ChangeOutcome readOutcome(ChangeId id) {
-        return Objects.requireNonNull(service.getHistory().findChange(id)).outcome();
+    private FinalChange readChange(ChangeId id) {
+        return Objects.requireNonNull(service.getHistory().findChange(id));
     }
 
     /** The changes that match one filter. A change keeps its sequence and its text when it becomes final. */
@@ -152,18 +165,22 @@ public final class ChangeSearch {
 
         List<SearchEntry> selectEntries(List<SearchEntry> entries) {
             if (nextSequence == 0) {
-                firstSequence =
-                        entries.stream().mapToLong(SearchEntry::sequence).min().orElse(0);
+                LongSummaryStatistics sequences =
+                        entries.stream().mapToLong(SearchEntry::sequence).summaryStatistics();
+                firstSequence = entries.isEmpty()
+                        ? 0
+                        : Math.max(sequences.getMin(), sequences.getMax() - maxCachedSequences / 2);
             }
             long firstUntestedSequence = nextSequence;
             List<SearchEntry> selected = new ArrayList<>();
             for (SearchEntry entry : entries) {
-                int offset = Math.toIntExact(entry.sequence() - firstSequence);
-                if (entry.sequence() >= firstUntestedSequence) {
-                    offsets.set(offset, testEntry(entry));
+                long offset = entry.sequence() - firstSequence;
+                boolean isCached = offset >= 0 && offset < maxCachedSequences;
+                if (isCached && entry.sequence() >= firstUntestedSequence) {
+                    offsets.set((int) offset, testEntry(entry));
                     nextSequence = Math.max(nextSequence, entry.sequence() + 1);
                 }
-                if (offsets.get(offset)) {
+                if (isCached ? offsets.get((int) offset) : testEntry(entry)) {
                     selected.add(entry);
                 }
             }
@@ -187,7 +204,9 @@ public final class ChangeSearch {
         }
 
         private List<String> listTargets(SearchEntry entry) {
-            return entry.hasMoreTargets() ? readOutcome(entry.id()).spec().targets() : entry.targets();
+            return entry.hasMoreTargets()
+                    ? readChange(entry.id()).outcome().spec().targets()
+                    : entry.targets();
         }
     }
 }

@@ -1,10 +1,10 @@
 package io.mergeq.coordinator.reporting;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.attribution.AttributionCheck;
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.mergeq.coordinator.reporting;
 
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.planner.estimate.DependencySnapshot;
 import io.mergeq.planner.estimate.LandEstimate;
 import io.mergeq.planner.estimate.LandEstimator;

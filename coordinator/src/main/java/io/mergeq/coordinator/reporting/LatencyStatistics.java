@@ -51,9 +51,8 @@ record LatencyStatistics(List<FinalChangeSummary> landedChanges, OutcomeSelectio
     }
 
     private Latency computePercentiles(long startMs, long endMs, List<FinalChangeSummary> changes) {
-        long[] latenciesMs = changes.stream()
-                .mapToLong(change -> change.resolvedAtMs() - change.acceptedAtMs())
-                .toArray();
+        long[] latenciesMs =
+                changes.stream().mapToLong(FinalChangeSummary::getLatencyMs).toArray();
         return new Latency(
                 startMs,
                 endMs,

@@ -6,27 +6,34 @@ import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RunSpec;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Sums the slot time of the checks of the mainline. They belong to no change, so only the event log holds them. It is thread-safe. */
-final class MainlineCheckTimes {
+public final class MainlineCheckTimes {
     private static final int BLOCK_SIZE = 256;
 
     /** Of a range with more blocks of events, only an evenly spaced sample is read. */
     private static final int MAX_BLOCK_COUNT = 1_024;
 
-    /** The sums of complete blocks, by their first sequence. */
-    private final Cache<Long, Long> timesMsByBlock =
+    /** Each queue's sum in the complete blocks, by their first sequence. All queues share it, so each block is read once. */
+    private final Cache<Long, Map<QueueName, Long>> timesMsByBlock =
             CacheBuilder.newBuilder().maximumSize(16L * MAX_BLOCK_COUNT).build();
 
-    /** Returns the time of the checks that ended in {@code range}, as far as their events are retained. */
-    long computeTimeMs(HistoryReader history, TimeRange range) {
+    /** Returns the time of the checks of {@code queue} that ended in {@code range}, as far as their events are retained. */
+    long computeTimeMs(HistoryReader history, QueueName queue, TimeRange range) {
         TimeRange.Indexes sequences = range.selectIndexes(
-                new TimeRange.Indexes(history.getFirstEventSequence(), history.getLastEventSequence() + 1),
+                new TimeRange.Indexes(
+                        Math.max(
+                                history.getFirstEventSequence(),
+                                history.getQueueStart(queue).eventSequence()),
+                        history.getLastEventSequence() + 1),
                 sequence -> readEvents(history, sequence, sequence + 1).stream()
                         .mapToLong(LoggedEvent::timeMs)
                         .findFirst()
@@ -42,30 +49,31 @@ final class MainlineCheckTimes {
                 blockStart += stride) {
             long start = Math.max(blockStart, sequences.start());
             long end = Math.min(blockStart + BLOCK_SIZE, sequences.end());
-            timeMs += end - start == BLOCK_SIZE
+            Map<QueueName, Long> timesMs = end - start == BLOCK_SIZE
                     ? timesMsByBlock.asMap().computeIfAbsent(start, unused -> sumTimesMs(history, start, end))
                     : sumTimesMs(history, start, end);
+            timeMs += timesMs.getOrDefault(queue, 0L);
         }
         return timeMs * (stride / BLOCK_SIZE);
     }
 
-    private static long sumTimesMs(HistoryReader history, long startSequence, long endSequence) {
-        return readEvents(history, startSequence, endSequence).stream()
-                .mapToLong(logged -> findReleasedSlot(logged.event())
-                        .filter(build -> build.kind() == BuildKind.MAINLINE_CHECK)
-                        .map(build -> logged.timeMs() - build.fundedAtMs())
-                        .orElse(0L))
-                .sum();
+    private static Map<QueueName, Long> sumTimesMs(HistoryReader history, long startSequence, long endSequence) {
+        Map<QueueName, Long> timesMs = new HashMap<>();
+        for (LoggedEvent logged : readEvents(history, startSequence, endSequence)) {
+            findReleasedSlot(logged.event())
+                    .filter(run -> run.kind() == BuildKind.MAINLINE_CHECK)
+                    .ifPresent(run -> timesMs.merge(logged.queue(), logged.timeMs() - run.startedAtMs(), Long::sum));
+        }
+        return Map.copyOf(timesMs);
     }
 
-    /** Returns the build or run whose slot {@code event} releases. A build with jobs holds none. */
-    private static Optional<BuildSpec> findReleasedSlot(QueueEvent event) {
+    /** Returns the run whose slot {@code event} releases. */
+    private static Optional<RunSpec> findReleasedSlot(QueueEvent event) {
         if (event instanceof QueueEvent.JobUpdated update && update.run().result() != null) {
             return Optional.of(update.run().spec());
         }
         return event instanceof QueueEvent.BuildFinished finished
-                        && finished.build().job() == null
-                ? Optional.of(finished.build())
+                ? Optional.ofNullable(finished.build().findCommandRun())
                 : Optional.empty();
     }
 

@@ -1,14 +1,13 @@
 package io.mergeq.coordinator.reporting;
 
-import com.google.common.collect.Range;
 import io.mergeq.api.BranchDetail;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.coordinator.storage.HistoryReader;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.FinalChange;
 import io.mergeq.git.targets.UnownedPaths;
 import io.mergeq.planner.estimate.OutcomeSample;
 import java.util.EnumMap;
@@ -20,7 +19,7 @@ import java.util.Objects;
  * What reports need of one final change. Its size is bounded.
  *
  * @param flakyTargets one element for each target that each flaky build named
- * @param buildTimesMs the slot time of its retained builds
+ * @param buildTimesMs the slot time of its retained builds, and its share of that of each group
  * @param allTargetsCauses the paths, or else the reason, that made it affect all targets
  */
 record OutcomeDigest(
@@ -30,7 +29,8 @@ record OutcomeDigest(
         List<String> flakyTargets,
         Map<BuildKind, Long> buildTimesMs,
         Map<QueueStatistics.WaitCause, Long> waitingTimesMs,
-        List<String> allTargetsCauses) {
+        List<String> allTargetsCauses,
+        TestRuns testRuns) {
     static final int MAX_TARGETS = 100;
 
     static OutcomeDigest read(HistoryReader history, FinalChangeSummary summary) {
@@ -38,13 +38,11 @@ record OutcomeDigest(
         ChangeOutcome outcome = change.outcome();
         Map<BuildKind, Long> buildTimesMs = new EnumMap<>(BuildKind.class);
         for (BuildRecord build : outcome.builds()) {
-            Range<Long> interval = WaitingTimes.getInterval(build, outcome);
-            long slotTimeMs = build.jobs().isEmpty()
-                    ? interval.upperEndpoint() - interval.lowerEndpoint()
-                    : build.jobs().stream()
-                            .mapToLong(job -> job.computeSlotTimeMs(interval.upperEndpoint()))
-                            .sum();
-            buildTimesMs.merge(build.spec().kind(), slotTimeMs, Long::sum);
+            buildTimesMs.merge(
+                    build.spec().kind(),
+                    WaitingTimes.computeSlotTimeMs(build, outcome)
+                            / Math.max(1, build.spec().members().size()),
+                    Long::sum);
         }
         return new OutcomeDigest(
                 summary,
@@ -56,7 +54,8 @@ record OutcomeDigest(
                         .toList(),
                 buildTimesMs,
                 WaitingTimes.computeTimesMs(history, summary.index(), outcome),
-                listAllTargetsCauses(change));
+                listAllTargetsCauses(change),
+                TestRuns.of(outcome));
     }
 
     private static List<String> listAllTargetsCauses(FinalChange change) {

@@ -1,8 +1,7 @@
 package io.mergeq.coordinator.reporting;
 
-import io.mergeq.coordinator.storage.ChangeFilter;
-import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.coordinator.storage.HistoryReader;
+import io.mergeq.core.model.QueueName;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -10,12 +9,14 @@ import java.util.stream.LongStream;
 record OutcomeSelection(List<OutcomeDigest> digests, long totalCount) {
     /** Reads at most {@link RecentOutcomes#MAX_COUNT} changes, however long {@code range} is, and none that is among {@code cached}. */
     static OutcomeSelection readRange(HistoryReader history, TimeRange range, List<OutcomeDigest> cached) {
-        long changeCount =
-                cached.isEmpty() ? 0 : cached.get(cached.size() - 1).summary().index() + 1;
-        long firstCachedIndex = changeCount - cached.size();
+        if (cached.isEmpty()) {
+            return new OutcomeSelection(List.of(), 0);
+        }
+        QueueName queue = cached.get(0).summary().queue();
+        long firstCachedIndex = cached.get(0).summary().queueIndex();
         TimeRange.Indexes indexes = range.selectIndexes(
-                new TimeRange.Indexes(0, changeCount),
-                index -> readSummary(history, index).resolvedAtMs());
+                new TimeRange.Indexes(history.getQueueStart(queue).queueIndex(), firstCachedIndex + cached.size()),
+                index -> history.getSummary(queue, index).resolvedAtMs());
         long totalCount = indexes.end() - indexes.start();
         long sampleSize = Math.min(totalCount, RecentOutcomes.MAX_COUNT);
         return new OutcomeSelection(
@@ -23,7 +24,7 @@ record OutcomeSelection(List<OutcomeDigest> digests, long totalCount) {
                         .map(position -> indexes.start() + position * totalCount / sampleSize)
                         .mapToObj(index -> index >= firstCachedIndex
                                 ? cached.get((int) (index - firstCachedIndex))
-                                : OutcomeDigest.read(history, readSummary(history, index)))
+                                : OutcomeDigest.read(history, history.getSummary(queue, index)))
                         .toList(),
                 totalCount);
     }
@@ -31,9 +32,5 @@ record OutcomeSelection(List<OutcomeDigest> digests, long totalCount) {
     /** Scales a total over {@link #digests} to all the changes. */
     long scaleTotal(long sampleTotal) {
         return digests.isEmpty() ? 0 : Math.round((double) sampleTotal * totalCount / digests.size());
-    }
-
-    private static FinalChangeSummary readSummary(HistoryReader history, long index) {
-        return history.listChanges(ChangeFilter.ALL, index + 1, 1).items().get(0);
     }
 }

@@ -3,10 +3,10 @@ package io.mergeq.coordinator.reporting;
 import io.mergeq.api.BranchDetail;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.mapping.StatusMapper;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.Submission;
 import java.util.List;
 
 /**

@@ -7,12 +7,12 @@ import io.mergeq.api.QueueStatistics.WaitCause;
 import io.mergeq.api.QueueStatistics.WaitingTime;
 import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.RunRecord;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.Run;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -22,13 +22,14 @@ import java.util.stream.Stream;
 public final class StatisticsReporter {
     private final QueueService service;
     private final RecentOutcomes outcomes;
-    private final MainlineCheckTimes checkTimes = new MainlineCheckTimes();
+    private final MainlineCheckTimes checkTimes;
 
-    private record StateCopy(List<ChangeSpec> changes, List<BuildRecord> builds) {}
+    private record StateCopy(List<ChangeSpec> changes, List<RunRecord> runs) {}
 
-    public StatisticsReporter(QueueService service, RecentOutcomes outcomes) {
+    public StatisticsReporter(QueueService service, RecentOutcomes outcomes, MainlineCheckTimes checkTimes) {
         this.service = service;
         this.outcomes = outcomes;
+        this.checkTimes = checkTimes;
     }
 
     /** Covers the latest final changes. */
@@ -50,10 +51,7 @@ public final class StatisticsReporter {
                         queue.getPendingChanges().stream()
                                 .map(PendingChange::getSpec)
                                 .toList(),
-                        queue.getLedger()
-                                .streamSlotHolders()
-                                .map(Build::getRecord)
-                                .toList()))
+                        queue.getLedger().getRuns().stream().map(Run::getRecord).toList()))
                 .join();
         List<OutcomeDigest> digests = selection.digests();
         List<OutcomeDigest> landed =
@@ -66,7 +64,7 @@ public final class StatisticsReporter {
                 latencies.computeTotal(),
                 latencies.computeHistory(),
                 Stream.of(BuildKind.values())
-                        .map(kind -> computeBudgetUse(kind, state.builds(), computeBuildTimeMs(kind, selection, range)))
+                        .map(kind -> computeBudgetUse(kind, state.runs(), computeBuildTimeMs(kind, selection, range)))
                         .toList(),
                 TargetStatistics.findContendedTargets(state.changes()),
                 TargetStatistics.findFlakyTargets(landed, selection),
@@ -80,7 +78,7 @@ public final class StatisticsReporter {
 
     private long computeBuildTimeMs(BuildKind kind, OutcomeSelection selection, TimeRange range) {
         return kind == BuildKind.MAINLINE_CHECK
-                ? checkTimes.computeTimeMs(service.getHistory(), range)
+                ? checkTimes.computeTimeMs(service.getHistory(), service.getQueueName(), range)
                 : selection.scaleTotal(selection.digests().stream()
                         .mapToLong(digest -> digest.buildTimesMs().getOrDefault(kind, 0L))
                         .sum());
@@ -103,10 +101,10 @@ public final class StatisticsReporter {
                         .toList();
     }
 
-    private static BudgetUse computeBudgetUse(BuildKind kind, List<BuildRecord> builds, long buildTimeMs) {
-        List<BuildState> states = builds.stream()
-                .filter(build -> build.spec().kind() == kind)
-                .map(BuildRecord::state)
+    private static BudgetUse computeBudgetUse(BuildKind kind, List<RunRecord> runs, long buildTimeMs) {
+        List<BuildState> states = runs.stream()
+                .filter(run -> run.spec().kind() == kind)
+                .map(RunRecord::state)
                 .toList();
         return new BudgetUse(
                 StatusMapper.convertEnum(kind, BuildDetail.Kind.class),

@@ -4,7 +4,7 @@ import io.mergeq.api.QueueStatistics.AllTargetsCause;
 import io.mergeq.api.QueueStatistics.ContendedTarget;
 import io.mergeq.api.QueueStatistics.FlakyTarget;
 import io.mergeq.api.QueueStatistics.TargetCost;
-import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.model.ChangeSpec;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

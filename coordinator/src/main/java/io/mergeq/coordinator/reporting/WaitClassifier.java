@@ -9,26 +9,31 @@ import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.health.JobWorkerCheck;
+import io.mergeq.coordinator.health.RollbackCheck;
 import io.mergeq.coordinator.landing.FailureIsolation;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.JobLedger;
-import io.mergeq.core.ledger.JobStatus;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.mainline.HoldReason;
-import io.mergeq.core.queue.LandingPause;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.RetryOrder;
-import io.mergeq.core.queue.SubmissionView;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.BuildCompletion;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.JobStatus;
+import io.mergeq.core.model.LandingPause;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.SessionLimits;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.JobLedger;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.Run;
+import io.mergeq.core.state.SlotLedger;
+import io.mergeq.core.state.SubmissionView;
+import io.mergeq.core.state.VerdictRules;
 import java.time.InstantSource;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds out what a change waits for. It runs on the thread that owns the queue. */
 final class WaitClassifier {
@@ -56,22 +61,43 @@ final class WaitClassifier {
     }
 
     WaitStatus classifyChange(QueueView queue, SubmissionView submissions, PendingChange change) {
-        HoldReason hold = change.getHoldReason();
+        if (change.getHoldReason() != HoldReason.UNVERIFIED) {
+            return classifyWait(queue, submissions, change, change.getHoldReason());
+        }
+        // This hold is a normal step under overload, so it must not hide a pause or a problem.
+        WaitStatus status = classifyWait(queue, submissions, change, /* hold= */ null);
+        return status.isPredictable() ? GroupWaits.describeVerification(change) : status;
+    }
+
+    private WaitStatus classifyWait(
+            QueueView queue, SubmissionView submissions, PendingChange change, @Nullable HoldReason hold) {
         LandingPause pause = queue.getLandingPause();
         String remoteError = queue.getMainline().getRemoteError();
+        Optional<String> rollback = RollbackCheck.findProblem(queue.getMainline(), queue.getName());
         Optional<HealthProblem> hostProblem = health.findProblem(HealthProblem.Kind.CODE_HOST_UNAVAILABLE);
-        if (isInOutage(queue, change)
-                && (hold == null ? VerdictRules.findEligiblePass(change) == null : hold.isCausedBySuspect())) {
+        if (change.isUnconfirmed()) {
+            return new WaitStatus(
+                    WaitReason.HELD,
+                    "Held because " + Hold.UNCONFIRMED.getDescription()
+                            + ". If it should still land, its submitter or an"
+                            + " administrator runs 'mergeq confirm " + change.getId()
+                            + "', and it returns to its order of acceptance. Otherwise cancel it.");
+        } else if (isInOutage(queue, change) && (hold == null ? !hasPassed(change) : hold.isCausedBySuspect())) {
             return new WaitStatus(
                     WaitReason.OUTAGE,
                     "Builds fail without this change too. "
-                            + (change.getRunningBuilds().isEmpty()
+                            + (change.listRunningBuildsAndGroups().isEmpty()
                                     ? "It is built again when they recover."
                                     : "It is being built, and can land if it passes."));
         } else if (hold == HoldReason.MAINLINE_BROKEN) {
             return new WaitStatus(
                     WaitReason.HELD,
-                    "Held because builds fail without this change too. It re-enters at the end of the queue when they recover.");
+                    "Held because builds fail without this change too. It returns to its order of acceptance when they recover.");
+        } else if (hold == HoldReason.DEFERRED) {
+            return new WaitStatus(
+                    WaitReason.HELD,
+                    "Held because " + Hold.DEFERRED.getDescription()
+                            + ". It enters the queue when slots are spare, or when its turn in the minimum share has come.");
         } else if (hold == HoldReason.CONTAINED) {
             return new WaitStatus(
                     WaitReason.HELD,
@@ -85,7 +111,13 @@ final class WaitClassifier {
             return new WaitStatus(
                     WaitReason.HELD,
                     "Held because " + StatusMapper.convertEnum(hold, Hold.class).getDescription()
-                            + ". On release it re-enters at the end of the queue and needs new builds.");
+                            + ". On release it "
+                            + (change.getPosition().isDisplaced()
+                                    ? "returns to its order of acceptance"
+                                    : "re-enters at the end of the queue")
+                            + " and needs new builds.");
+        } else if (rollback.isPresent()) {
+            return new WaitStatus(WaitReason.REMOTE_ERROR, "Waiting for an operator: " + rollback.get() + ".");
         } else if (remoteError != null
                 && FailureIsolation.findIsolatedChange(remoteError).isEmpty()) {
             return new WaitStatus(WaitReason.REMOTE_ERROR, "Nothing lands while the git remote fails: " + remoteError);
@@ -105,12 +137,21 @@ final class WaitClassifier {
         return classifyBuilds(queue, submissions, change);
     }
 
-    private static boolean isBlockedByIsolatedChange(QueueView queue, PendingChange change, String remoteError) {
+    private static boolean hasPassed(PendingChange change) {
         return VerdictRules.findEligiblePass(change) != null
+                || GroupWaits.findPassedGroup(change).isPresent();
+    }
+
+    private static boolean isBlockedByIsolatedChange(QueueView queue, PendingChange change, String remoteError) {
+        return hasPassed(change)
                 && !queue.isLandingPausedFor(change)
                 && FailureIsolation.findIsolatedChange(remoteError)
                         .map(queue::findPendingChange)
-                        .filter(isolated -> isolated.getId().equals(change.getId()) || change.dependsOn(isolated))
+                        .filter(isolated -> isolated.getId().equals(change.getId())
+                                || change.dependsOn(isolated)
+                                || GroupWaits.findPassedGroup(change)
+                                        .filter(group -> group.getMembers().contains(isolated))
+                                        .isPresent())
                         .isPresent();
     }
 
@@ -118,40 +159,68 @@ final class WaitClassifier {
         SlotLedger ledger = queue.getLedger();
         int dependencyCount = change.countDependencies();
         String dependencies = dependencyCount + " unresolved " + (dependencyCount == 1 ? "dependency" : "dependencies");
-        String suffix = dependencyCount == 0 ? "" : " It has " + dependencies + ".";
-        int runningCount = change.getRunningBuilds().size();
-        boolean hasStartedBuild = change.getRunningBuilds().stream()
+        String suffix = (dependencyCount == 0 ? "" : " It has " + dependencies + ".")
+                + GroupWaits.describeSeparation(queue, change);
+        Optional<Build> passedGroup = GroupWaits.findPassedGroup(change);
+        int runningCount = change.listRunningBuildsAndGroups().size();
+        boolean hasStartedBuild = change.listRunningBuildsAndGroups().stream()
                 .flatMap(build -> streamSessions(ledger, build))
                 .anyMatch(session -> !session.isUnclaimed());
-        boolean hasLiveBuild = change.getRunningBuilds().stream()
+        boolean hasLiveBuild = change.listRunningBuildsAndGroups().stream()
                 .flatMap(build -> streamSessions(ledger, build))
                 .anyMatch(session -> !session.isUnclaimed() && !session.suspected());
         Optional<HealthProblem> capacityProblem = hasLiveBuild ? Optional.empty() : findCapacityProblem(ledger);
         Optional<String> jobProblem =
                 JobWorkerCheck.findProblem(queue, change.getSpec().targets());
+        Optional<HealthProblem> workerProblem = findWorkerProblem(change);
+        boolean usesTeamCi = ledger.getJobs().usesTeamCi()
+                && ledger.getJobs().selectJobs(change.getSpec().targets()).stream()
+                        .anyMatch(RequiredJob::runsOnTeamCi);
+        Optional<HealthProblem> ciProblem =
+                health.findProblem(HealthProblem.Kind.CI_RUN_STUCK).filter(problem -> usesTeamCi);
         List<String> waitingJobs = listWaitingJobs(ledger.getJobs(), change);
         if (VerdictRules.findLandingBuild(change) != null) {
             return new WaitStatus(WaitReason.LANDING, "A build passed. It lands with the next push.");
-        } else if (RetryOrder.isCheckDue(change)) {
+        } else if (VerdictRules.isCheckDue(change)) {
             return new WaitStatus(
                     WaitReason.OUTAGE,
                     "A build passed. A check will show whether it is the fix, or must follow earlier held changes.");
         } else if (dependencyCount > 0 && VerdictRules.findEligiblePass(change) != null) {
             return new WaitStatus(WaitReason.DEPENDENCIES, "A build passed. It waits for " + dependencies + ".");
+        } else if (passedGroup.isPresent()) {
+            return GroupWaits.describePass(queue, change, passedGroup.get());
         } else if (capacityProblem.isPresent()) {
             return new WaitStatus(
                     WaitReason.NO_CAPACITY,
                     "No build can start: " + capacityProblem.get().message());
+        } else if (workerProblem.isPresent()) {
+            return new WaitStatus(
+                    WaitReason.NO_CAPACITY,
+                    "A worker gave up its last build, which does not count against it: "
+                            + workerProblem.get().message());
         } else if (jobProblem.isPresent() && (runningCount == 0 || !waitingJobs.isEmpty())) {
             return new WaitStatus(WaitReason.NO_CAPACITY, "No build can pass: " + jobProblem.get() + ".");
         } else if (!waitingJobs.isEmpty() && (runningCount > 0 || !change.isFailureDeferred())) {
             return new WaitStatus(
                     WaitReason.BUDGET, "It waits for a slot for job " + String.join(", ", waitingJobs) + "." + suffix);
+        } else if (ciProblem.isPresent() && !hasLiveBuild && (runningCount > 0 || ledger.getFreeSlotCount() == 0)) {
+            return new WaitStatus(
+                    WaitReason.NO_CAPACITY,
+                    // The first sentence becomes every pull request's status, so it omits the changing details.
+                    "It waits for the team's CI, which has a problem. Cause: "
+                            + ciProblem.get().message());
         } else if (runningCount > 0 && !hasStartedBuild) {
             long waitMs = clock.millis()
-                    - change.getRunningBuilds().iterator().next().getSpec().fundedAtMs();
+                    - change.listRunningBuildsAndGroups()
+                            .iterator()
+                            .next()
+                            .getSpec()
+                            .fundedAtMs();
             return new WaitStatus(
-                    WaitReason.BUILDING, "It waits for a CI job to start." + suffix, waitMs < MAX_USUAL_JOB_START_MS);
+                    WaitReason.BUILDING,
+                    (usesTeamCi ? "It waits for the team's CI to start its run." : "It waits for a CI job to start.")
+                            + suffix,
+                    waitMs < MAX_USUAL_JOB_START_MS);
         } else if (runningCount > 0 && !hasLiveBuild) {
             return new WaitStatus(
                     WaitReason.BUILDING,
@@ -165,14 +234,21 @@ final class WaitClassifier {
                                     + BuildRequestLimit.MAX_DEPENDENCY_PAYLOAD_BYTES + " bytes.")
                     : new WaitStatus(
                             WaitReason.BUILDING,
-                            runningCount + (runningCount == 1 ? " build is" : " builds are") + " running." + suffix);
+                            GroupWaits.describeRunningGroup(change)
+                                            .orElse(runningCount + (runningCount == 1 ? " build is" : " builds are")
+                                                    + " running.")
+                                    + suffix);
         } else if (ledger.getBudget() == 0) {
-            return new WaitStatus(WaitReason.NO_CAPACITY, "No build can start: the budget is 0.");
+            return new WaitStatus(
+                    WaitReason.NO_CAPACITY,
+                    queue.getSettings().maxSlots() == 0
+                            ? "No build can start: the queue's max_slots is 0."
+                            : "No build can start: the budget is 0.");
         } else if (ledger.isFundingPaused()) {
             return new WaitStatus(
                     WaitReason.NO_CAPACITY, "No build can start: all builds fail, even without any change.");
-        } else if (ledger.streamActiveSessions().findAny().isEmpty()) {
-            return new WaitStatus(WaitReason.NO_CAPACITY, "No build can start: no worker accepts builds.");
+        } else if (!ledger.hasExecutor()) {
+            return new WaitStatus(WaitReason.NO_CAPACITY, "No build can start: " + describeMissingWorker(ledger) + ".");
         } else if (change.isFailureDeferred()) {
             return new WaitStatus(
                     WaitReason.BUILDING,
@@ -182,6 +258,11 @@ final class WaitClassifier {
                     WaitReason.BUILDING,
                     "A build failed. A build of the mainline alone is running, to show whether the change is at fault."
                             + suffix);
+        } else if (ledger.countChargedSlots() >= queue.getSettings().maxSlots()) {
+            return new WaitStatus(
+                    WaitReason.BUDGET,
+                    "It waits for a build slot, because the queue uses its max_slots of "
+                            + queue.getSettings().maxSlots() + "." + suffix);
         } else if (ledger.getFreeSlotCount() == 0) {
             return new WaitStatus(WaitReason.BUDGET, "It waits for a build slot." + suffix);
         } else if (dependencyCount > 0) {
@@ -198,41 +279,67 @@ final class WaitClassifier {
     private Optional<HealthProblem> findCapacityProblem(SlotLedger ledger) {
         return health.findProblem(HealthProblem.Kind.WORKER_TOKEN_REVOKED)
                 .or(() -> health.findProblem(HealthProblem.Kind.CI_UNAVAILABLE))
-                .filter(problem -> ledger.streamActiveSessions().allMatch(WorkerSession::isUnclaimed));
+                .filter(problem -> ledger.getCluster().streamActiveSessions().allMatch(WorkerSession::isUnclaimed));
     }
 
-    /** Returns the sessions in whose slots {@code build} or its jobs run. */
+    /** Returns a problem of the workers if one of them has given up the latest finished build of {@code change}. */
+    private Optional<HealthProblem> findWorkerProblem(PendingChange change) {
+        return health.findProblem(HealthProblem.Kind.WORKER_CANNOT_FETCH)
+                .or(() -> health.findProblem(HealthProblem.Kind.WORKER_DISK_FULL))
+                .filter(problem -> change.getBuilds().stream()
+                        .flatMap(build -> Stream.ofNullable(build.getRecord().completion()))
+                        .max(Comparator.comparingLong(BuildCompletion::finishedAtMs))
+                        .filter(latest -> latest.report().result() == BuildResult.LOST && !latest.attributable())
+                        .isPresent());
+    }
+
+    /** Returns the sessions in whose slots the current runs of {@code build} are. It omits the team's CI until that starts its run. */
     private static Stream<WorkerSession> streamSessions(SlotLedger ledger, Build build) {
-        Stream<Build> slotHolders = !build.hasJobs()
-                ? Stream.of(build)
-                : build.getRecord().jobs().stream()
-                        .flatMap(job -> Stream.ofNullable(job.run()))
-                        .flatMap(run -> Stream.ofNullable(ledger.findChargedBuild(run)));
-        return slotHolders.map(holder ->
-                Objects.requireNonNull(ledger.findSession(holder.getSpec().session())));
+        return build.getRuns().stream()
+                .filter(Run::isRunning)
+                .flatMap(run -> Stream.ofNullable(
+                        run.getRecord().ciStart() != null
+                                ? WorkerSession.TEAM_CI
+                                : ledger.findSession(run.getSpec().session())));
     }
 
     /** Names the jobs of the oldest running build that wait for a slot, or without a build those whose workers are busy. */
     private static List<String> listWaitingJobs(JobLedger jobs, PendingChange change) {
-        return change.getRunningBuilds().isEmpty()
+        return change.listRunningBuildsAndGroups().isEmpty()
                 ? jobs.selectJobs(change.getSpec().targets()).stream()
                         .filter(job -> !jobs.hasFreeSlot(job))
                         .map(RequiredJob::name)
                         .toList()
-                : change.getRunningBuilds().get(0).getRecord().jobs().stream()
+                : change.listRunningBuildsAndGroups().get(0).getRecord().jobs().stream()
                         .filter(JobStatus::isWaiting)
                         .map(JobStatus::name)
                         .toList();
     }
 
     private boolean hasOnlyOversizedBuilds(SubmissionView submissions, PendingChange change) {
-        return oversizedByBuilds
-                .asMap()
-                .computeIfAbsent(
-                        change.getRunningBuilds().stream().map(Build::getId).toList(),
-                        builds -> submissions
-                                .streamBuildRequests(change.getId())
-                                .allMatch(request ->
-                                        BuildRequestLimit.reduceRequest(request).isEmpty()));
+        return !change.getRunningBuilds().isEmpty()
+                && oversizedByBuilds
+                        .asMap()
+                        .computeIfAbsent(
+                                change.getRunningBuilds().stream()
+                                        .map(Build::getId)
+                                        .toList(),
+                                builds -> submissions
+                                        .streamBuildRequests(change.getId())
+                                        .allMatch(request -> BuildRequestLimit.reduceRequest(request)
+                                                .isEmpty()));
+    }
+
+    private static String describeMissingWorker(SlotLedger ledger) {
+        List<SessionLimits> limits = ledger.getCluster()
+                .streamActiveSessions()
+                .map(WorkerSession::getLimits)
+                .toList();
+        if (limits.isEmpty() || limits.stream().anyMatch(limit -> limit.acceptsSource(ledger.getSource()))) {
+            return "no worker accepts builds";
+        }
+        return limits.stream().allMatch(SessionLimits::lacksQueueSupport)
+                ? "the workers run a release that cannot build this queue; upgrade them"
+                : "no worker can fetch this queue's repository; check the workers' logs and credentials";
     }
 }

@@ -7,13 +7,13 @@ import io.mergeq.api.QueueStatistics.WaitCause;
 import io.mergeq.coordinator.storage.ChangeFilter;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.coordinator.storage.HistoryReader;
-import io.mergeq.core.ledger.BuildCompletion;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.queue.ChangeList;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildCompletion;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeList;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.Verdict;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,8 @@ final class WaitingTimes {
         causes.put(landingInterval, WaitCause.LANDING_BUILD);
 
         Map<WaitCause, Long> timesMs = new EnumMap<>(WaitCause.class);
-        causes.subRangeMap(Range.closedOpen(outcome.acceptedAtMs(), outcome.resolvedAtMs()))
+        causes.subRangeMap(Range.closedOpen(
+                        outcome.acceptedAtMs() - outcome.spec().admissionDelayMs(), outcome.resolvedAtMs()))
                 .asMapOfRanges()
                 .forEach((range, cause) ->
                         timesMs.merge(cause, range.upperEndpoint() - range.lowerEndpoint(), Long::sum));
@@ -63,6 +64,16 @@ final class WaitingTimes {
         BuildCompletion completion = build.completion();
         return Range.closedOpen(
                 build.spec().fundedAtMs(), completion == null ? outcome.resolvedAtMs() : completion.finishedAtMs());
+    }
+
+    /** Returns the time for which the runs of {@code build} held slots, up to the verdict. */
+    static long computeSlotTimeMs(BuildRecord build, ChangeOutcome outcome) {
+        Range<Long> interval = getInterval(build, outcome);
+        return build.jobs().isEmpty()
+                ? interval.upperEndpoint() - interval.lowerEndpoint()
+                : build.jobs().stream()
+                        .mapToLong(job -> job.computeSlotTimeMs(interval.upperEndpoint()))
+                        .sum();
     }
 
     /** Returns when the last dependency of {@code build} became final, or {@code passedAtMs} if that is later. */

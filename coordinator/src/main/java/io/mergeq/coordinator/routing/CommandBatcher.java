@@ -3,9 +3,10 @@ package io.mergeq.coordinator.routing;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.ServiceUnavailableException;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
+import io.mergeq.core.legacy.CommandVersions;
+import io.mergeq.core.model.RulesVersion;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.storage.EncodedCommand;
 import io.mergeq.replication.ReplicatedLog;
@@ -42,6 +43,18 @@ public final class CommandBatcher implements CommandExecutor {
         this.batcher = new Batcher<>(loop, 0, MAX_BATCH_BYTES, this::executeBatch);
     }
 
+    /** Returns the error of every request to a queue whose {@code rulesVersion} no leader has made writable yet. */
+    public static Optional<ServiceUnavailableException> findUpgradeError(int rulesVersion) {
+        return rulesVersion >= RulesVersion.MIN_WRITABLE
+                ? Optional.empty()
+                : Optional.of(
+                        new ServiceUnavailableException(
+                                ServiceUnavailableException.Reason.UNAVAILABLE,
+                                "no leader has raised rules_version from " + rulesVersion + " to "
+                                        + RulesVersion.MIN_WRITABLE
+                                        + " yet; if a coordinator runs release 0.4 or earlier, stop it, upgrade it and start it"));
+    }
+
     @Override
     public CompletableFuture<Optional<Rejection>> executeCommand(Command command) {
         return executeCommand(new EncodedCommand(command));
@@ -53,9 +66,13 @@ public final class CommandBatcher implements CommandExecutor {
 
     /** Commits {@code commands} consecutively in one batch, and returns the rejection, if any, of each. */
     public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<EncodedCommand> commands) {
+        Optional<ServiceUnavailableException> upgradeError = findUpgradeError(rulesVersion.getAsInt());
+        if (upgradeError.isPresent()) {
+            return CompletableFuture.failedFuture(upgradeError.get());
+        }
         for (EncodedCommand command : commands) {
             // An older coordinator stops at a command that it cannot decode, so such a command must not reach the log.
-            Rejection unsupported = RulesVersion.findRejection(command.getCommand(), rulesVersion.getAsInt());
+            Rejection unsupported = CommandVersions.findRejection(command.getCommand(), rulesVersion.getAsInt());
             if (unsupported != null) {
                 return CompletableFuture.failedFuture(new ServiceUnavailableException(
                         ServiceUnavailableException.Reason.UNAVAILABLE, unsupported.message()));

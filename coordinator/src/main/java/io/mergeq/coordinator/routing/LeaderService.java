@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.routing;
 
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.protocol.peer.RenewalResult;
 import io.mergeq.protocol.storage.EncodedCommand;
 import java.util.List;

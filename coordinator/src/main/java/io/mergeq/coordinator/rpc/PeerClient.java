@@ -1,11 +1,13 @@
 package io.mergeq.coordinator.rpc;
 
 import io.grpc.Channel;
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.protocol.peer.PeerCodec;
 import io.mergeq.protocol.peer.PeerProto;
 import io.mergeq.protocol.peer.PeerServiceGrpc;
@@ -54,10 +56,13 @@ public final class PeerClient implements PeerService {
 
     @Override
     public CompletableFuture<Integer> readMaxRulesVersion() {
-        return callPeer(
+        return startCall(
                         createTimedStub()::readMaxRulesVersion,
                         PeerProto.ReadMaxRulesVersionRequest.getDefaultInstance())
-                .thenApply(PeerProto.ReadMaxRulesVersionResponse::getVersion);
+                .thenApply(PeerProto.ReadMaxRulesVersionResponse::getVersion)
+                .exceptionallyCompose(error -> Status.fromThrowable(error).getCode() == Status.Code.UNIMPLEMENTED
+                        ? CompletableFuture.completedFuture(RulesVersion.V1)
+                        : CompletableFuture.failedFuture(error));
     }
 
     @Override
@@ -73,6 +78,13 @@ public final class PeerClient implements PeerService {
     }
 
     private static <Q, R> CompletableFuture<R> callPeer(BiConsumer<Q, StreamObserver<R>> method, Q request) {
+        return startCall(method, request)
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(new ServiceUnavailableException(
+                        ServiceUnavailableException.Reason.UNAVAILABLE,
+                        "the call to the leader failed: " + error.getMessage())));
+    }
+
+    private static <Q, R> CompletableFuture<R> startCall(BiConsumer<Q, StreamObserver<R>> method, Q request) {
         CompletableFuture<R> result = new CompletableFuture<>();
         method.accept(request, new StreamObserver<>() {
             @Override
@@ -82,9 +94,7 @@ public final class PeerClient implements PeerService {
 
             @Override
             public void onError(Throwable error) {
-                result.completeExceptionally(new ServiceUnavailableException(
-                        ServiceUnavailableException.Reason.UNAVAILABLE,
-                        "the call to the leader failed: " + error.getMessage()));
+                result.completeExceptionally(error);
             }
 
             @Override

@@ -4,7 +4,7 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.mergeq.coordinator.routing.PeerService;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.peer.PeerCodec;
 import io.mergeq.protocol.peer.PeerProto;

@@ -6,6 +6,7 @@ import io.grpc.stub.StreamObserver;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.Credentials;
 import io.mergeq.config.WorkerCredential;
+import io.mergeq.coordinator.health.WorkerProblemCheck;
 import io.mergeq.coordinator.lease.WorkerGateway;
 import io.mergeq.coordinator.lease.WorkerStream;
 import io.mergeq.loop.EventLoop;
@@ -28,8 +29,10 @@ public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBas
     private final EventLoop loop;
     private final WorkerGateway gateway;
     private final Credentials credentials;
+    private final WorkerProblemCheck problems;
 
-    public WorkerEndpoint(EventLoop loop, WorkerGateway gateway, Credentials credentials) {
+    public WorkerEndpoint(EventLoop loop, WorkerGateway gateway, Credentials credentials, WorkerProblemCheck problems) {
+        this.problems = problems;
         this.loop = loop;
         this.gateway = gateway;
         this.credentials = credentials;
@@ -76,6 +79,9 @@ public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBas
             loop.execute(() -> {
                 if (caller.ownsSession(message.session().value())) {
                     gateway.receiveMessage(this, restrictOpening(message));
+                    if (message instanceof WorkerMessage.Heartbeat heartbeat) {
+                        problems.recordHeartbeat(heartbeat);
+                    }
                 } else if (message instanceof WorkerMessage.CloseSession) {
                     // A worker with a new token closes its predecessor's session, which must expire instead.
                     sendMessage(new CoordinatorMessage.SessionEnded(message.session()));
@@ -114,7 +120,10 @@ public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBas
                         /* opening= */ false,
                         heartbeat.sentAtMs(),
                         heartbeat.knownBuilds(),
-                        heartbeat.labels());
+                        heartbeat.labels(),
+                        heartbeat.problems(),
+                        heartbeat.limits(),
+                        heartbeat.failures());
             }
             return message;
         }

@@ -1,12 +1,12 @@
 package io.mergeq.coordinator.shadow;
 
-import io.mergeq.core.mainline.HoldReason;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.Verdict;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.VerdictRules;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +27,10 @@ record Attempt(
 
     /** The actor of a cancellation because no build can show whether the merge has a defect. */
     static final String BREAKAGE_ACTOR = "shadow mode, because the mainline was already broken";
+
+    /** The actor of a cancellation because a failure could be that of a direct push. */
+    static final String AMBIGUITY_ACTOR =
+            "shadow mode, because the host does not show which commits the pull request added";
 
     static Attempt fromPendingChange(PendingChange change, Submission submission, boolean mainlineBroken) {
         boolean held = change.getHoldReason() == HoldReason.MAINLINE_BROKEN;

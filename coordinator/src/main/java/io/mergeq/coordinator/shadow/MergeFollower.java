@@ -2,15 +2,17 @@ package io.mergeq.coordinator.shadow;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import io.mergeq.codehost.MergeLookup;
+import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.landing.LandingCheck;
-import io.mergeq.core.mainline.MainlineBreakage;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.coordinator.pullrequests.RepositoryComparison;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.MainlineBreakage;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.JobFile;
@@ -42,6 +44,8 @@ public final class MergeFollower implements LandingCheck {
     private final JobFile jobFile;
     private final ShadowQueue queue;
     private final MergeHistory history;
+    private final RepositoryComparison comparison;
+    private boolean isRepositoryVerified;
 
     /** The only change that may land. */
     private @Nullable ChangeId nextChange;
@@ -50,13 +54,14 @@ public final class MergeFollower implements LandingCheck {
     private final Set<String> commitsSinceLanding = new HashSet<>();
 
     public MergeFollower(
-            CoordinatorConfig config, MergeLookup host, QueueService service, Mirror mirror, TargetAnalyzer analyzer) {
+            CoordinatorConfig config, CodeHost host, QueueService service, Mirror mirror, TargetAnalyzer analyzer) {
         Duration pollInterval = config.repository()
                 .flatMap(RepositoryConfig::codeHost)
                 .orElseThrow()
                 .pollInterval();
         this.mirror = mirror;
-        this.jobFile = new JobFile(mirror.getGit(), new JobTargets(analyzer));
+        this.comparison = new RepositoryComparison(config.repository().orElseThrow(), host);
+        this.jobFile = new JobFile(mirror.getGit(), new JobTargets(analyzer), /* ci= */ Optional.empty());
         this.queue = new ShadowQueue(service, analyzer, config.limits().maxTargetsPerChange());
         this.history = new MergeHistory(mirror, host, pollInterval, InstantSource.system());
     }
@@ -64,6 +69,7 @@ public final class MergeFollower implements LandingCheck {
     /** Submits and withdraws changes, and returns the commit at which the queue's mainline should be. */
     public String followHost() throws GitException {
         nextChange = null;
+        verifyRepository();
         ShadowQueue.State state = queue.readState();
         String mainlineCommit = state.mainlineCommit();
         Optional<List<MainlineMerge>> merges =
@@ -98,6 +104,20 @@ public final class MergeFollower implements LandingCheck {
                 .map(change -> change.spec().id())
                 .filter(id -> !id.equals(nextChange))
                 .collect(Collectors.toSet());
+    }
+
+    /** With another repository's pull requests, every merge would count as a direct push. */
+    private void verifyRepository() throws GitException {
+        try {
+            Optional<String> difference = isRepositoryVerified ? Optional.empty() : comparison.findDifference(mirror);
+            if (difference.isPresent()) {
+                throw new GitException("repository.code_host names another repository than repository.url: "
+                        + difference.get() + "; run mergeq connect with the cluster's --web-url");
+            }
+            isRepositoryVerified = true;
+        } catch (CodeHostException e) {
+            throw new GitException("the code host's repository cannot be read: " + e.getMessage());
+        }
     }
 
     private boolean isStillBroken(@Nullable MainlineBreakage breakage) {
@@ -147,6 +167,10 @@ public final class MergeFollower implements LandingCheck {
                 agreed = false;
             }
             boolean blocked = sequences.getMaximum(attempt.getSpec()) == BLOCKED;
+            if (attempt.isPending() && history.isAmbiguous(merge)) {
+                queue.cancelAttempt(attempt, Attempt.AMBIGUITY_ACTOR);
+                return false;
+            }
             if (blocked && attempt.isPending() && !attempt.heldForBreakage()) {
                 queue.cancelAttempt(attempt, Attempt.WITHDRAWAL_ACTOR);
                 agreed = false;

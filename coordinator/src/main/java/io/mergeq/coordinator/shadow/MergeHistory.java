@@ -3,6 +3,7 @@ package io.mergeq.coordinator.shadow;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Longs;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.MergeLookup;
@@ -15,6 +16,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,6 +61,17 @@ final class MergeHistory {
     private final Duration pollInterval;
     private final InstantSource clock;
     private final List<MainlineMerge> merges = new ArrayList<>();
+
+    /** The tips that a poll has seen or the host has recorded, since the latest force-push. */
+    private final Set<String> formerTips = new HashSet<>();
+
+    /** The pull requests whose merge may include a direct push. */
+    private final Set<Long> ambiguousNumbers = new HashSet<>();
+
+    /** The host's answers in this poll. The host can record a merge between the tracing and the grouping of its commits. */
+    private final Map<String, Optional<MergedPullRequest>> pullRequestsByCommit = new HashMap<>();
+
+    private String polledTip = "";
     private Instant pollTime = Instant.EPOCH;
 
     /** A commit that had no pull request at {@link #unmatchedTime}. */
@@ -76,6 +90,9 @@ final class MergeHistory {
     Optional<List<MainlineMerge>> listMerges(String start) throws GitException {
         int startIndex = Iterables.indexOf(merges, merge -> merge.baseCommit().equals(start));
         merges.subList(0, startIndex < 0 ? merges.size() : startIndex).clear();
+        if (merges.isEmpty()) {
+            ambiguousNumbers.clear();
+        }
         if (Duration.between(pollTime, clock.instant()).abs().compareTo(pollInterval) >= 0) {
             if (!pollHost(
                     merges.isEmpty() ? start : merges.get(merges.size() - 1).commit())) {
@@ -90,12 +107,27 @@ final class MergeHistory {
         return Optional.of(List.copyOf(merges));
     }
 
+    /** Returns whether the host's records do not show which commits of {@code merge} are those of its pull request. */
+    boolean isAmbiguous(MainlineMerge merge) {
+        return merge.pullRequest() != null
+                && ambiguousNumbers.contains(merge.pullRequest().number());
+    }
+
     /** Adds the merges after {@code knownCommit}, and returns false if that is no ancestor of the host's tip. */
     private boolean pollHost(String knownCommit) throws GitException {
         String tip = mirror.fetchMainline();
         if (!mirror.isOnMainline(knownCommit)) {
             return false;
         }
+        if (!tip.equals(polledTip)) {
+            // A commit that a force-push has removed can return as part of a pull request.
+            if (!polledTip.isEmpty() && !mirror.isOnMainline(polledTip)) {
+                formerTips.clear();
+            }
+            formerTips.add(tip);
+            polledTip = tip;
+        }
+        pullRequestsByCommit.clear();
         try {
             List<Commit> commits = tracePath(knownCommit, tip);
             merges.addAll(groupCommits(commits.subList(0, Math.min(commits.size(), MAX_MERGE_COUNT - merges.size()))));
@@ -111,6 +143,7 @@ final class MergeHistory {
      */
     private List<Commit> tracePath(String knownCommit, String tip) throws GitException {
         Map<String, Commit> descendants = Maps.uniqueIndex(readCommits(knownCommit + ".." + tip), Commit::id);
+        formerTips.retainAll(descendants.keySet());
         List<Commit> path = new ArrayList<>();
         for (Commit commit = descendants.get(tip); commit != null; ) {
             List<String> candidates = commit.parents().stream()
@@ -128,32 +161,53 @@ final class MergeHistory {
     /** Returns whether the mainline was at the second of {@code parents}. {@code laterCommits} follow {@code merge}, newest first. */
     private boolean followsSecondParent(Commit merge, List<String> parents, List<Commit> laterCommits)
             throws GitException {
-        Optional<MergedPullRequest> merged = host.findMergedPullRequest(merge.id());
-        Set<String> ownIds = merged
-                .or(() -> Lists.reverse(laterCommits).stream()
-                        .limit(MAX_SEARCH_DEPTH)
-                        .flatMap(later -> host.findMergedPullRequest(later.id()).stream())
-                        .findFirst())
-                .stream()
+        Optional<MergedPullRequest> merged = findPullRequest(merge.id());
+        Optional<MergedPullRequest> nextMerged = merged.or(() -> Lists.reverse(laterCommits).stream()
+                .limit(MAX_SEARCH_DEPTH)
+                .flatMap(later -> findPullRequest(later.id()).stream())
+                .findFirst());
+        Set<String> ownIds = nextMerged.stream()
                 .flatMap(pullRequest -> pullRequest.commits().get().stream())
                 .map(MergedPullRequest.Commit::id)
                 .collect(Collectors.toSet());
         // A fast-forward adds the merges that updated the pull request.
-        boolean isOwn = ownIds.contains(merge.id());
+        Optional<MergedPullRequest> owner = nextMerged.filter(
+                pullRequest -> ownIds.isEmpty() ? pullRequest.fastForward() : ownIds.contains(merge.id()));
         // Its commits exclude those that the mainline had, unless Gitea merged it before it had updated the merge base.
-        if (isOwn && !ownIds.containsAll(parents)) {
+        if (owner.isPresent() && !ownIds.isEmpty() && !ownIds.containsAll(parents)) {
             return ownIds.contains(parents.get(0));
         }
-        return (isOwn || merged.isEmpty()) && hasFormerTip(parents.get(1), parents.get(0));
+        if (owner.isEmpty() && merged.isPresent()) {
+            return false;
+        }
+        Optional<String> formerTip =
+                owner.flatMap(pullRequest -> pullRequest.formerTip().get());
+        formerTip.ifPresent(formerTips::add);
+        if (hasFormerTip(parents.get(1), parents.get(0))) {
+            return true;
+        }
+        if (owner.isPresent() && formerTip.isEmpty() && !hasFormerTip(parents.get(0), parents.get(1))) {
+            ambiguousNumbers.add(owner.get().number());
+        }
+        return false;
     }
 
-    /** Returns whether a pull request's merge is among the first-parent ancestors of {@code side} that {@code otherSide} lacks. */
+    /** Returns whether a former tip of the mainline is among the ancestors of {@code side} that {@code otherSide} lacks. */
     private boolean hasFormerTip(String side, String otherSide) throws GitException {
+        return listCommitIds(side, "^" + otherSide).anyMatch(formerTips::contains)
+                || listCommitIds("--first-parent", "--max-count=" + MAX_SEARCH_DEPTH, side, "^" + otherSide)
+                        .anyMatch(commit -> findPullRequest(commit).isPresent());
+    }
+
+    private Optional<MergedPullRequest> findPullRequest(String commit) {
+        return pullRequestsByCommit.computeIfAbsent(commit, host::findMergedPullRequest);
+    }
+
+    private Stream<String> listCommitIds(String... arguments) throws GitException {
         return mirror.getGit()
-                .runCommand("rev-list", "--first-parent", "--max-count=" + MAX_SEARCH_DEPTH, side, "^" + otherSide)
+                .runCommand(ObjectArrays.concat("rev-list", arguments))
                 .output()
-                .lines()
-                .anyMatch(commit -> host.findMergedPullRequest(commit).isPresent());
+                .lines();
     }
 
     private List<Commit> readCommits(String range) throws GitException {
@@ -177,10 +231,10 @@ final class MergeHistory {
         int startIndex = 0;
         for (int index = 0; index < commits.size(); index++) {
             MergedPullRequest pullRequest =
-                    host.findMergedPullRequest(commits.get(index).id()).orElse(null);
+                    findPullRequest(commits.get(index).id()).orElse(null);
             if (pullRequest != null) {
-                int firstIndex = index
-                        - countRebasedCommits(commits.subList(startIndex, index), commits.get(index), pullRequest);
+                int firstIndex =
+                        index - countOwnCommits(commits.subList(startIndex, index), commits.get(index), pullRequest);
                 createMerge(commits.subList(startIndex, firstIndex), null).ifPresent(groups::add);
                 createMerge(commits.subList(firstIndex, index + 1), pullRequest).ifPresent(groups::add);
                 startIndex = index + 1;
@@ -204,12 +258,31 @@ final class MergeHistory {
     }
 
     /** Returns how many trailing {@code earlierCommits} a rebase or a fast-forward added together with {@code lastCommit}. */
-    private static int countRebasedCommits(
-            List<Commit> earlierCommits, Commit lastCommit, MergedPullRequest pullRequest) {
+    private int countOwnCommits(List<Commit> earlierCommits, Commit lastCommit, MergedPullRequest pullRequest) {
         if (earlierCommits.isEmpty()) {
             return 0;
         }
         List<MergedPullRequest.Commit> originals = pullRequest.commits().get();
+        boolean isUnlisted = originals.isEmpty() && pullRequest.fastForward();
+        int maxCount = isUnlisted ? earlierCommits.size() : countRebasedCommits(earlierCommits, lastCommit, originals);
+        if (maxCount == 0) {
+            return 0;
+        }
+        Optional<String> formerTip = pullRequest.formerTip().get();
+        formerTip.ifPresent(formerTips::add);
+        int count = (int) Lists.reverse(earlierCommits).stream()
+                .limit(maxCount)
+                .takeWhile(commit -> !formerTips.contains(commit.id()))
+                .count();
+        if (isUnlisted && count > 0 && formerTip.isEmpty()) {
+            ambiguousNumbers.add(pullRequest.number());
+        }
+        return count;
+    }
+
+    /** Returns how many trailing {@code earlierCommits} match {@code originals}, if {@code lastCommit} does too. */
+    private static int countRebasedCommits(
+            List<Commit> earlierCommits, Commit lastCommit, List<MergedPullRequest.Commit> originals) {
         // A squash has a new author time. A template can replace the message of the last commit of a rebase.
         if (originals.stream()
                 .noneMatch(original -> original.id().equals(lastCommit.id())

@@ -1,14 +1,14 @@
 package io.mergeq.coordinator.shadow;
 
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.mainline.MainlineBreakage;
-import io.mergeq.core.queue.BranchSubmission;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.BranchSubmission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.MainlineBreakage;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.state.PendingChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.submission.MainlineMerge;
 import io.mergeq.git.targets.TargetAnalyzer;
@@ -62,11 +62,7 @@ record ShadowQueue(QueueService service, TargetAnalyzer analyzer, int maxTargetC
     Optional<Attempt> submitAttempt(MainlineMerge merge, int number, List<Submission> earlierChanges)
             throws GitException {
         Submission submission = merge.createSubmission(
-                MainlineMerge.createId(merge.commit(), number),
-                analyzer,
-                earlierChanges,
-                maxTargetCount,
-                service.readState(QueueView::getRulesVersion).join());
+                MainlineMerge.createId(merge.commit(), number), analyzer, earlierChanges, maxTargetCount);
         BranchSubmission branch = service.readState(queue -> new BranchSubmission(
                         submission,
                         queue.getNextSequence(),
@@ -80,8 +76,12 @@ record ShadowQueue(QueueService service, TargetAnalyzer analyzer, int maxTargetC
                         /* containedChanges= */ List.of(),
                         List.of()))
                 .join();
-        Optional<Rejection> rejection =
-                service.executeCommand(new Command.SubmitBranch(branch)).join();
+        // The host has merged each change by itself, in an order that a group could not follow.
+        Optional<Rejection> rejection = service.executeCommands(List.of(
+                        new Command.SubmitBranch(branch),
+                        new MainlineCommand.SeparateChange(submission.spec().id(), "shadow mode forms no groups")))
+                .join()
+                .get(0);
         if (rejection.isEmpty()) {
             return Optional.of(new Attempt(submission, branch.expectedSequence(), false, false, false, null));
         }

@@ -1,6 +1,6 @@
 package io.mergeq.coordinator.shadow;
 
-import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.model.ChangeSpec;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;

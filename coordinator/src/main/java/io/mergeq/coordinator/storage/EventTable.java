@@ -1,20 +1,25 @@
 package io.mergeq.coordinator.storage;
 
-import io.mergeq.core.HeapSizes;
-import io.mergeq.core.Transition;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.state.HeapSizes;
 import io.mergeq.protocol.storage.EventCodec;
 import io.mergeq.protocol.storage.StoredFormatException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The event log, and a permanent copy of its control events. One thread appends; any thread reads. Expiry depends only
+ * The event log, a permanent copy of its control events, and each build's queue. One thread appends; any thread reads. Expiry depends only
  * on the event count, so replicas agree on it no matter when each deletes its expired rows.
  */
 final class EventTable {
@@ -40,16 +45,49 @@ final class EventTable {
 
         long sequence = lastSequence;
         List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
-        for (QueueEvent event : transition.events()) {
+        for (int index = 0; index < transition.events().size(); index++) {
+            QueueEvent event = transition.events().get(index);
             sequence++;
-            byte[] value = EventCodec.encodeEvent(transition.timeMs(), event);
+            byte[] value = EventCodec.encodeEvent(
+                    transition.timeMs(), transition.queues().get(index), event);
             rows.add(Map.entry(HistoryKeys.EVENTS.createKey(sequence), value));
             if (event instanceof QueueEvent.ControlApplied) {
                 rows.add(Map.entry(HistoryKeys.CONTROL_EVENTS.createKey(sequence), value));
             }
+            QueueName removed = findRemovedQueue(event);
+            if (removed != null) {
+                rows.add(changes.createRemovalRow(removed, sequence));
+            }
+            BuildId funded = findFundedId(event);
+            QueueName queue = transition.queues().get(index);
+            if (funded != null && !queue.equals(QueueName.DEFAULT)) {
+                rows.add(Map.entry(
+                        HistoryKeys.BUILD_ORIGINS.createKey(funded.value()),
+                        new BuildOrigin(queue, sequence).encodeRow()));
+            }
         }
         store.putRows(rows);
         lastSequence = sequence;
+    }
+
+    /** A restored checkpoint may hold rows of later builds. Their entries are committed, and no id is reused. */
+    BuildOrigin getBuildOrigin(BuildId id) {
+        byte[] row = store.findValue(HistoryKeys.BUILD_ORIGINS.createKey(id.value()));
+        return row == null ? BuildOrigin.DEFAULT : BuildOrigin.decodeRow(row);
+    }
+
+    private static @Nullable QueueName findRemovedQueue(QueueEvent event) {
+        return event instanceof QueueEvent.ControlApplied applied
+                        && applied.control() instanceof Control.RemoveQueue removal
+                ? removal.queue()
+                : null;
+    }
+
+    private static @Nullable BuildId findFundedId(QueueEvent event) {
+        if (event instanceof QueueEvent.JobUpdated updated && updated.run().state() == BuildState.RUNNING) {
+            return updated.run().spec().id();
+        }
+        return event instanceof QueueEvent.BuildFunded funded ? funded.build().id() : null;
     }
 
     List<LoggedEvent> readEvents(long afterSequence, int limit) throws CursorExpiredException {
@@ -118,6 +156,16 @@ final class EventTable {
     /** Deletes every event after the first {@code eventCount} from a restored checkpoint. */
     void truncateTable(long eventCount) {
         requireRetainedEvents(eventCount);
+        HistoryKeys controls = HistoryKeys.CONTROL_EVENTS;
+        for (byte[] key : store.scanKeysDescending(
+                controls.createKey(eventCount + 1), controls.createKey(Long.MAX_VALUE), Long.MAX_VALUE)) {
+            long sequence = HistoryKeys.parseNumber(key);
+            QueueName removed = findRemovedQueue(decodeEvent(sequence, Objects.requireNonNull(store.findValue(key)))
+                    .event());
+            if (removed != null) {
+                store.deleteKey(HistoryKeys.getQueueRemovals(removed).createKey(sequence));
+            }
+        }
         for (HistoryKeys keys : List.of(HistoryKeys.EVENTS, HistoryKeys.CONTROL_EVENTS)) {
             store.scanKeysDescending(keys.createKey(eventCount + 1), keys.createKey(Long.MAX_VALUE), Long.MAX_VALUE)
                     .forEach(store::deleteKey);
@@ -131,7 +179,7 @@ final class EventTable {
 
     private LoggedEvent decodeEvent(long sequence, byte[] value) {
         EventCodec.TimedEvent decoded = EventCodec.decodeEvent(value, this::readOutcome);
-        return new LoggedEvent(sequence, decoded.timeMs(), decoded.event());
+        return new LoggedEvent(sequence, decoded.timeMs(), decoded.queue(), decoded.event());
     }
 
     private ChangeOutcome readOutcome(ChangeId id) {

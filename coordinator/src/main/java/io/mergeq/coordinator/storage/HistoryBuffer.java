@@ -2,11 +2,10 @@ package io.mergeq.coordinator.storage;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.mergeq.core.HeapSizes;
-import io.mergeq.core.Transition;
-import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.state.HeapSizes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -89,9 +88,15 @@ final class HistoryBuffer implements AutoCloseable {
         long sequence = previous.eventCount();
         long[] byteCounts =
                 transition.events().stream().mapToLong(HeapSizes::estimateBytes).toArray();
-        for (QueueEvent event : transition.events()) {
+        for (int index = 0; index < transition.events().size(); index++) {
             sequence++;
-            eventsBySequence.addItem(sequence, new LoggedEvent(sequence, transition.timeMs(), event));
+            eventsBySequence.addItem(
+                    sequence,
+                    new LoggedEvent(
+                            sequence,
+                            transition.timeMs(),
+                            transition.queues().get(index),
+                            transition.events().get(index)));
         }
         addWrite(Arrays.stream(byteCounts).sum(), () -> {
             eventTable.appendEvents(transition);

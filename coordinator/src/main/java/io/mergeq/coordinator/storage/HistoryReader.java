@@ -1,10 +1,18 @@
 package io.mergeq.coordinator.storage;
 
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.SequenceIndex;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.SequenceIndex;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,18 +29,51 @@ public interface HistoryReader extends SequenceIndex {
     @Nullable
     FinalChange findChange(ChangeId id);
 
-    /** See {@link io.mergeq.core.queue.ChangeHistory#findAlias}. */
+    /** See {@link io.mergeq.core.model.ChangeHistory#findAlias}. */
     @Nullable
     ChangeId findAlias(ChangeId id);
 
     /** Lists final changes, most recently resolved first, from {@code cursor} or else from the newest. */
     Page<FinalChangeSummary> listChanges(ChangeFilter filter, @Nullable Long cursor, int limit);
 
-    /** Returns the distinct authors of the final changes, in time linear in their number. */
+    /** Returns the change of {@code queue} with {@code queueIndex}, which must exist. */
+    FinalChangeSummary getSummary(QueueName queue, long queueIndex);
+
+    QueueStart getQueueStart(QueueName queue);
+
+    /** Returns the origin of a build or a run that this node has applied. */
+    BuildOrigin getBuildOrigin(BuildId id);
+
+    /** Like {@link #listChanges}, but reads pages on demand, which grow from {@code firstPageSize}. */
+    default Iterator<FinalChangeSummary> iterateChanges(ChangeFilter filter, @Nullable Long cursor, int firstPageSize) {
+        int maxPageSize = 1_024;
+        return Iterators.concat(Stream.iterate(
+                        listChanges(filter, cursor, firstPageSize),
+                        Objects::nonNull,
+                        page -> page.nextCursor() == null
+                                ? null
+                                : listChanges(
+                                        filter,
+                                        page.nextCursor(),
+                                        Math.min(maxPageSize, 2 * page.items().size())))
+                .map(page -> page.items().iterator())
+                .iterator());
+    }
+
+    /** Reads the landed changes on demand, newest first. */
+    default Stream<FinalChange> streamLandedChanges() {
+        return Streams.stream(iterateChanges(new ChangeFilter(FinalState.LANDED, null), null, 100))
+                .flatMap(summary -> Stream.ofNullable(findChange(summary.id())));
+    }
+
+    /** Returns the distinct authors of all queues' final changes, in time linear in their number. */
     List<String> listAuthors();
 
     /** Returns up to {@code count} of the latest outcomes, oldest first; fewer if they exceed {@link #MAX_RECENT_OUTCOME_BYTES}. */
     List<ChangeOutcome> getRecentOutcomes(int count);
+
+    /** Like {@link #getRecentOutcomes(int)}, for the changes that match {@code filter}. */
+    List<ChangeOutcome> getRecentOutcomes(ChangeFilter filter, int count);
 
     /**
      * Returns up to {@code limit} consecutive events that follow {@code afterSequence}; 0 reads from the first. A page of

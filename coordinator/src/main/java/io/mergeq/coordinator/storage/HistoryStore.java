@@ -1,11 +1,13 @@
 package io.mergeq.coordinator.storage;
 
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.ChangeHistory;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeHistory;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.QueueName;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -15,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,27 +93,39 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
     @Override
     public Page<FinalChangeSummary> listChanges(ChangeFilter filter, @Nullable Long cursor, int limit) {
         requireAtLeast("limit", limit, 1);
-        try (Access unused = acquireSharedAccess()) {
-            buffer.flushWrites();
-            return changes.listChanges(filter, cursor == null ? Long.MAX_VALUE : cursor, limit);
-        }
+        return readTables(() -> changes.listChanges(filter, cursor == null ? Long.MAX_VALUE : cursor, limit));
+    }
+
+    @Override
+    public FinalChangeSummary getSummary(QueueName queue, long queueIndex) {
+        return readTables(() -> changes.getSummary(queue, queueIndex));
+    }
+
+    @Override
+    public QueueStart getQueueStart(QueueName queue) {
+        return readTables(() -> changes.getQueueStart(queue));
+    }
+
+    @Override
+    public BuildOrigin getBuildOrigin(BuildId id) {
+        return readTables(() -> events.getBuildOrigin(id));
     }
 
     @Override
     public List<String> listAuthors() {
-        try (Access unused = acquireSharedAccess()) {
-            buffer.flushWrites();
-            return HistoryKeys.scanAuthors(store);
-        }
+        return readTables(() -> HistoryKeys.scanAuthors(store));
     }
 
     @Override
     public List<ChangeOutcome> getRecentOutcomes(int count) {
         requireAtLeast("count", count, 0);
-        try (Access unused = acquireSharedAccess()) {
-            buffer.flushWrites();
-            return changes.getRecentOutcomes(count);
-        }
+        return readTables(() -> changes.getRecentOutcomes(count));
+    }
+
+    @Override
+    public List<ChangeOutcome> getRecentOutcomes(ChangeFilter filter, int count) {
+        requireAtLeast("count", count, 0);
+        return count == 0 ? List.of() : readTables(() -> changes.getRecentOutcomes(filter, count));
     }
 
     @Override
@@ -141,10 +156,7 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
     @Override
     public Page<LoggedEvent> listControlEvents(@Nullable Long cursor, int limit) {
         requireAtLeast("limit", limit, 1);
-        try (Access unused = acquireSharedAccess()) {
-            buffer.flushWrites();
-            return events.listControlEvents(cursor == null ? Long.MAX_VALUE : cursor, limit);
-        }
+        return readTables(() -> events.listControlEvents(cursor == null ? Long.MAX_VALUE : cursor, limit));
     }
 
     @Override
@@ -235,6 +247,14 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
             store.close();
         } finally {
             lock.writeLock().unlock();
+        }
+    }
+
+    /** Runs {@code reader} once the tables hold every buffered item. */
+    private <T> T readTables(Supplier<T> reader) {
+        try (Access unused = acquireSharedAccess()) {
+            buffer.flushWrites();
+            return reader.get();
         }
     }
 

@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.storage;
 
 import io.mergeq.config.FileSync;
-import io.mergeq.core.QueueSnapshot;
+import io.mergeq.core.snapshot.ClusterSnapshot;
 import io.mergeq.protocol.storage.SnapshotCodec;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -18,12 +18,12 @@ import java.util.List;
 public final class PreparedSnapshot {
     static final String QUEUE_FILE_NAME = "queue.snapshot";
 
-    private final QueueSnapshot queue;
+    private final ClusterSnapshot cluster;
     private final HistoryStore history;
     private final HistoryPosition position;
 
-    PreparedSnapshot(QueueSnapshot queue, HistoryStore history) {
-        this.queue = queue;
+    PreparedSnapshot(ClusterSnapshot cluster, HistoryStore history) {
+        this.cluster = cluster;
         this.history = history;
         this.position = history.getPosition();
     }
@@ -39,7 +39,7 @@ public final class PreparedSnapshot {
             Files.createDirectories(directory);
             List<Path> historyFiles = history.saveCheckpoint(directory, position);
             writeQueueFile(directory.resolve(QUEUE_FILE_NAME));
-            new SnapshotManifest(position, historyFiles).writeTo(directory, queue.rulesVersion());
+            new SnapshotManifest(position, historyFiles).writeTo(directory, cluster.rulesVersion());
             FileSync.syncPath(directory);
         } catch (IOException exception) {
             throw new StorageException("cannot write the snapshot " + directory, exception);
@@ -55,11 +55,13 @@ public final class PreparedSnapshot {
     }
 
     public long getTimeMs() {
-        return queue.timeMs();
+        return cluster.timeMs();
     }
 
     public int getPendingChangeCount() {
-        return queue.changes().size();
+        return cluster.queues().stream()
+                .mapToInt(snapshot -> snapshot.changes().size())
+                .sum();
     }
 
     public long getFinalChangeCount() {
@@ -69,7 +71,7 @@ public final class PreparedSnapshot {
     private void writeQueueFile(Path file) throws IOException {
         try (OutputStream output =
                 new BufferedOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW))) {
-            SnapshotCodec.writeSnapshot(queue, output);
+            SnapshotCodec.writeSnapshot(cluster, output);
         }
         FileSync.syncPath(file);
     }

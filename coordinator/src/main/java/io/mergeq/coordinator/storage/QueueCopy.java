@@ -1,18 +1,23 @@
 package io.mergeq.coordinator.storage;
 
-import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.Transition;
-import io.mergeq.core.queue.ChangeHistory;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.SubmissionView;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.ChangeHistory;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.snapshot.ClusterSnapshot;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.SubmissionView;
 import io.mergeq.protocol.storage.CommandBatch;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,21 +38,30 @@ public final class QueueCopy {
         return stateMachine.getView();
     }
 
-    public SubmissionView getSubmissionView() {
-        return stateMachine;
+    public SubmissionView getSubmissionView(QueueName queue) {
+        return stateMachine.getSubmissions(queue);
     }
 
-    public List<ChangeOutcome> getRecentOutcomes(int count) {
+    /** Returns the latest {@code count} final changes of the cluster by their queues, oldest first. */
+    public Map<QueueName, List<ChangeOutcome>> getRecentOutcomes(int count) {
+        boolean hasOneQueue = stateMachine.getCluster().getQueues().size() == 1;
         return history.getRecentOutcomes(count).stream()
                 .filter(this::isFinalInCopy)
-                .toList();
+                .collect(Collectors.groupingBy(
+                        outcome -> hasOneQueue
+                                ? QueueName.DEFAULT
+                                : Objects.requireNonNull(history.findChange(
+                                                outcome.spec().id()))
+                                        .queue(),
+                        HashMap::new,
+                        Collectors.toList()));
     }
 
     void applyEntry(CommandBatch entry, Consumer<Transition> observer) {
         entry.commands().forEach(command -> observer.accept(stateMachine.applyCommand(entry.timeMs(), command)));
     }
 
-    void restoreSnapshot(QueueSnapshot snapshot) {
+    void restoreSnapshot(ClusterSnapshot snapshot) {
         // Restoring looks up only changes that are final in the snapshot.
         restoring = true;
         stateMachine = QueueStateMachine.restoreSnapshot(snapshot, visibleHistory);
@@ -55,8 +69,8 @@ public final class QueueCopy {
     }
 
     private boolean isFinalInCopy(ChangeOutcome outcome) {
-        return outcome.sequence() < getView().getNextSequence()
-                && getView().findUndecidedChange(outcome.spec().id()) == null;
+        return outcome.sequence() < stateMachine.getCluster().getNextSequence()
+                && stateMachine.getCluster().findQueueOf(outcome.spec().id()) == null;
     }
 
     private final class VisibleHistory implements ChangeHistory {

@@ -1,17 +1,18 @@
 package io.mergeq.coordinator.storage;
 
 import com.google.common.io.MoreFiles;
-import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.SubmissionView;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.snapshot.ClusterSnapshot;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.Run;
+import io.mergeq.core.state.SubmissionView;
 import io.mergeq.protocol.storage.CommandBatch;
 import io.mergeq.protocol.storage.SnapshotCodec;
 import io.mergeq.protocol.storage.StoredFormatException;
@@ -106,19 +107,23 @@ public final class QueueStore implements AutoCloseable {
     }
 
     public SubmissionView getSubmissionView() {
+        return getSubmissionView(QueueName.DEFAULT);
+    }
+
+    /** Returns the submissions of {@code queue}, which must exist. */
+    public SubmissionView getSubmissionView(QueueName queue) {
         requireIntactState();
-        return stateMachine;
+        return stateMachine.getSubmissions(queue);
     }
 
     /** Returns the submission of a pending or final change. */
     public @Nullable Submission findSubmission(ChangeId id) {
-        requireIntactState();
-        return stateMachine.findSubmission(id);
+        return getSubmissionView().findSubmission(id);
     }
 
-    public BuildRequest createBuildRequest(Build build) {
+    public BuildRequest createBuildRequest(Run run) {
         requireIntactState();
-        return stateMachine.createBuildRequest(build);
+        return stateMachine.createBuildRequest(run);
     }
 
     /** Returns the thread-safe reader of the history, which stays valid across {@link #loadSnapshot}. */
@@ -127,7 +132,7 @@ public final class QueueStore implements AutoCloseable {
     }
 
     /** Returns the pending state alone, without the history. */
-    public QueueSnapshot createQueueSnapshot() {
+    public ClusterSnapshot createQueueSnapshot() {
         requireIntactState();
         return stateMachine.createSnapshot();
     }
@@ -148,7 +153,7 @@ public final class QueueStore implements AutoCloseable {
         try {
             SnapshotManifest manifest = SnapshotManifest.readManifest(directory);
             Path queueFile = directory.resolve(PreparedSnapshot.QUEUE_FILE_NAME);
-            QueueSnapshot queue = SnapshotCodec.readSnapshot(MoreFiles.asByteSource(queueFile), queueFile.toString());
+            ClusterSnapshot queue = SnapshotCodec.readSnapshot(MoreFiles.asByteSource(queueFile), queueFile.toString());
             history.restoreCheckpoint(manifest.historyFiles(), manifest.position());
             stateMachine = QueueStateMachine.restoreSnapshot(queue, history);
         } catch (IOException exception) {

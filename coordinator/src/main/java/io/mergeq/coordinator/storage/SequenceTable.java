@@ -1,8 +1,8 @@
 package io.mergeq.coordinator.storage;
 
 import com.google.common.cache.CacheBuilder;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.SequenceIndex;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.SequenceIndex;
 import io.mergeq.protocol.storage.StoredFormatException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

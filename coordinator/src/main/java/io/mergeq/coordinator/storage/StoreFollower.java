@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.storage;
 
-import io.mergeq.core.QueueSnapshot;
-import io.mergeq.core.Transition;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.snapshot.ClusterSnapshot;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.storage.CommandBatch;
 import java.util.ArrayDeque;
@@ -51,7 +51,7 @@ public final class StoreFollower {
 
     /** Replaces the copy with the store's current state. Call it on the state thread. */
     public synchronized void copyStore() {
-        QueueSnapshot snapshot = store.createQueueSnapshot();
+        ClusterSnapshot snapshot = store.createQueueSnapshot();
         backlog.clear();
         backlogBytes = 0;
         addUpdate(0, () -> {

@@ -5,7 +5,8 @@ import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.core.event.MainlineEvent;
-import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.QueueName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +18,8 @@ final class IntentSearch {
 
     private IntentSearch() {}
 
-    static Optional<LandingIntent> findIntent(HistoryReader history, String tipCommit) throws CursorExpiredException {
+    static Optional<LandingIntent> findIntent(HistoryReader history, QueueName queue, String tipCommit)
+            throws CursorExpiredException {
         long endSequence = history.getLastEventSequence();
         long minSequence = Math.max(history.getFirstEventSequence() - 1, endSequence - MAX_SEARCHED_EVENTS);
         while (endSequence > minSequence) {
@@ -28,6 +30,9 @@ final class IntentSearch {
                 events.addAll(history.readEvents(endSequence + events.size(), count - events.size()));
             }
             for (LoggedEvent logged : Lists.reverse(events)) {
+                if (!logged.queue().equals(queue)) {
+                    continue;
+                }
                 if (logged.event() instanceof MainlineEvent.MainlineUpdated) {
                     return Optional.empty();
                 }

@@ -2,21 +2,20 @@ package io.mergeq.coordinator.submission;
 
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.landing.MainlineRecorder;
-import io.mergeq.coordinator.storage.ChangeFilter;
 import io.mergeq.coordinator.storage.CursorExpiredException;
-import io.mergeq.coordinator.storage.FinalChangeSummary;
-import io.mergeq.coordinator.storage.Page;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.SubmissionLog;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.SubmissionLog;
 import io.mergeq.git.GitException;
+import io.mergeq.git.QueueRefs;
+import io.mergeq.git.submission.DefaultBranch;
 import io.mergeq.git.submission.SubmissionQueue;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -24,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Adapts a {@link QueueService} to the blocking interface of branch submission. */
 record ReplicatedSubmissionQueue(QueueService service, MainlineRecorder recorder) implements SubmissionQueue {
-    private static final int PAGE_SIZE = 100;
-
     @Override
     public @Nullable FinalChange findFinalChange(ChangeId id) {
         return service.getHistory().findChange(id);
@@ -46,22 +43,13 @@ record ReplicatedSubmissionQueue(QueueService service, MainlineRecorder recorder
 
     @Override
     public Stream<FinalChange> streamLandedChanges() {
-        return Stream.iterate(
-                        listLandedChanges(null),
-                        Objects::nonNull,
-                        page -> page.nextCursor() == null ? null : listLandedChanges(page.nextCursor()))
-                .flatMap(page -> page.items().stream())
-                .flatMap(summary -> Stream.ofNullable(findFinalChange(summary.id())));
-    }
-
-    private Page<FinalChangeSummary> listLandedChanges(@Nullable Long cursor) {
-        return service.getHistory().listChanges(new ChangeFilter(FinalState.LANDED, null), cursor, PAGE_SIZE);
+        return service.getHistory().streamLandedChanges();
     }
 
     @Override
     public Optional<LandingIntent> findIntent(String tipCommit) {
         try {
-            return IntentSearch.findIntent(service.getHistory(), tipCommit);
+            return IntentSearch.findIntent(service.getHistory(), service.getQueueName(), tipCommit);
         } catch (CursorExpiredException e) {
             return Optional.empty();
         }
@@ -76,6 +64,38 @@ record ReplicatedSubmissionQueue(QueueService service, MainlineRecorder recorder
     @Override
     public void recordMainline() throws GitException {
         recorder.recordRemoteTip();
+    }
+
+    @Override
+    public Optional<DefaultBranch> findDefaultBranch() {
+        return service.getQueueName().equals(QueueName.DEFAULT)
+                ? Optional.empty()
+                : service.readCopy((queue, submissions) -> findDefaultBranchOf(queue))
+                        .join();
+    }
+
+    private static Optional<DefaultBranch> findDefaultBranchOf(QueueView queue) {
+        if (queue.getSettings().usesDefaultRefs()) {
+            return Optional.empty();
+        }
+        return queue.getCluster().getQueues().stream()
+                .filter(other -> other.getSettings().usesDefaultRefs()
+                        && other.getSettings()
+                                .repository()
+                                .equals(queue.getSettings().repository()))
+                .findFirst()
+                .flatMap(other -> Optional.ofNullable(other.getMainline().getCommit())
+                        .map(commit -> new DefaultBranch(
+                                QueueRefs.fromSettings(other.getSettings()),
+                                commit,
+                                other.getMainline().getLastRewrite() != null
+                                        || queue.getCluster().getEpoch() != 0)));
+    }
+
+    @Override
+    public boolean hasOpenRollback() {
+        return service.readState(queue -> queue.getMainline().getRollbacks().openRollback() != null)
+                .join();
     }
 
     @Override

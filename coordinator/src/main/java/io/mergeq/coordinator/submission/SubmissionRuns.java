@@ -2,17 +2,19 @@ package io.mergeq.coordinator.submission;
 
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.core.model.Priority;
 import io.mergeq.git.submission.BranchRequest;
 import io.mergeq.git.submission.BranchSubmitter;
+import io.mergeq.git.submission.SubmissionProgress;
 import io.mergeq.git.submission.SubmissionResult;
+import io.mergeq.git.targets.AnalysisPriority;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,16 +25,19 @@ final class SubmissionRuns {
     private static final int MAX_RUN_COUNT = 1_024;
 
     private final BranchSubmitter submitter;
+    private final SubmissionAttempts attempts;
     private final Executor executor;
     private final Map<BranchRequest, Run> runsInProgress = new HashMap<>();
 
     private static final class Run {
-        private final AtomicReference<@Nullable String> fetchedCommit = new AtomicReference<>();
+        private final SubmissionProgress progress = new SubmissionProgress();
+        private final Instant startedAt = Instant.now();
         private final CompletableFuture<SubmissionResult> result = new CompletableFuture<>();
         private @Nullable CompletableFuture<SubmissionResult> joinedResult;
     }
 
-    SubmissionRuns(BranchSubmitter submitter, Executor executor) {
+    SubmissionRuns(BranchSubmitter submitter, SubmissionAttempts attempts, Executor executor) {
+        this.attempts = attempts;
         this.submitter = submitter;
         this.executor = executor;
     }
@@ -55,24 +60,36 @@ final class SubmissionRuns {
         }
         Run run = new Run();
         runsInProgress.put(request, run);
-        return run.result.completeAsync(() -> runSubmission(request, run), executor);
-    }
-
-    private SubmissionResult runSubmission(BranchRequest request, Run run) {
-        try {
-            return submitter.submitBranch(request, run.fetchedCommit);
-        } catch (IOException e) {
-            throw new CompletionException(e);
-        } finally {
+        if (request.priority() == Priority.LOW) {
+            run.progress.getTicket().setPriority(AnalysisPriority.LOW);
+        }
+        var unused = continueRun(request, run, Optional.empty()).whenComplete((result, error) -> {
             synchronized (this) {
                 runsInProgress.remove(request);
             }
-        }
+            if (error == null) {
+                run.result.complete(result);
+            } else {
+                run.result.completeExceptionally(error);
+            }
+        });
+        return run.result;
+    }
+
+    /** The latency of a branch starts before its acceptance only if it has had to wait. */
+    private CompletableFuture<SubmissionResult> continueRun(
+            BranchRequest request, Run run, Optional<Instant> qualifiedAt) {
+        return attempts.startAttempt(request, run.progress, qualifiedAt)
+                .thenCompose(result -> result.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> run.progress
+                                .getTicket()
+                                .getReadiness()
+                                .thenCompose(ready -> continueRun(request, run, Optional.of(run.startedAt)))));
     }
 
     private CompletableFuture<SubmissionResult> confirmRun(BranchRequest request, Run run) {
         try {
-            return submitter.findRemoteCommit(request.ref()).equals(Optional.ofNullable(run.fetchedCommit.get()))
+            return submitter.findRemoteCommit(request.ref()).equals(run.progress.findFetchedCommit())
                     ? run.result
                     : submitBranch(request);
         } catch (IOException e) {

@@ -39,7 +39,8 @@ class AuthenticatorTest {
         Identity identity = new Identity("梧桐", Role.ADMINISTRATOR);
         String session = authenticator.issueSession(identity, null, Duration.ofHours(1));
 
-        assertThat(createAuthenticator(peerToken).authenticateToken(session)).isEqualTo(identity);
+        assertThat(createAuthenticator(peerToken).authenticateToken(session).identity())
+                .isEqualTo(identity);
         assertUnauthenticated(() -> createAuthenticator(Token.generate()).authenticateToken(session));
         now = now.plus(Duration.ofMinutes(59));
         String exchanged = authenticator.exchangeToken(session);
@@ -61,7 +62,7 @@ class AuthenticatorTest {
         await().forever().until(() -> revocations.waitingCount.get() == Authenticator.MAX_WAITING_SESSION_COUNT);
 
         assertThatThrownBy(() -> blocked.authenticateToken(session)).hasMessageContaining("no quorum");
-        assertThat(blocked.authenticateToken(token.value())).isEqualTo(ALICE);
+        assertThat(blocked.authenticateToken(token.value()).identity()).isEqualTo(ALICE);
         revocations.quorum.complete(true);
     }
 
@@ -72,7 +73,8 @@ class AuthenticatorTest {
                     authenticator.issueSession(new Identity(name, Role.ADMINISTRATOR), null, Duration.ofHours(1));
             String padded =
                     session + "=".repeat(Math.floorMod(SessionCipher.TOKEN_PREFIX.length() - session.length(), 4));
-            assertThat(authenticator.authenticateToken(padded).name()).isEqualTo(name);
+            assertThat(authenticator.authenticateToken(padded).identity().name())
+                    .isEqualTo(name);
 
             authenticator.revokeSession(session);
 
@@ -97,7 +99,7 @@ class AuthenticatorTest {
     @Test
     void endsASessionWithItsPermanentToken() {
         String session = authenticator.exchangeToken(token.value());
-        assertThat(authenticator.authenticateToken(session)).isEqualTo(ALICE);
+        assertThat(authenticator.authenticateToken(session).identity()).isEqualTo(ALICE);
 
         users.clear();
 

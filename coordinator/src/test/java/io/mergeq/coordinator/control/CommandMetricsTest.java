@@ -3,10 +3,10 @@ package io.mergeq.coordinator.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
-import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.InMemoryChangeHistory;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MockClock;
 import io.micrometer.core.instrument.Timer;

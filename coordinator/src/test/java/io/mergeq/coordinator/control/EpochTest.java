@@ -3,14 +3,20 @@ package io.mergeq.coordinator.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.QueueSettings;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.QueueView;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -106,6 +112,22 @@ class EpochTest {
         assertThat(cluster.getLandedCount()).isEqualTo(hasPendingChanges ? 0 : VirtualCluster.BUDGET);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyTheLossOfAMajorityHoldsChangesUntilTheyAreConfirmed(boolean losesMajority) {
+        startBuildsToLose();
+        cluster.consensus.lossTimeMs = Optional.of(0L).filter(time -> losesMajority);
+        cluster.recoverFromEntries(cluster.consensus.getEntryCount());
+        cluster.loop.advanceTime(5_000);
+
+        executeCommand(new Control.ResumeLanding("admin")).join();
+        executeCommand(new Control.ConfirmChanges(List.of(new ChangeId("old-0")), "admin"))
+                .join();
+        cluster.loop.advanceTime(400_000);
+
+        assertThat(cluster.getLandedCount()).isEqualTo(losesMajority ? 1 : VirtualCluster.BUDGET);
+    }
+
     /** A predecessor can hold a change that was submitted again after the recovery, so the time of acceptance does not matter. */
     @ParameterizedTest
     @ValueSource(strings = {"old-0", "new-0"})
@@ -129,6 +151,35 @@ class EpochTest {
         cluster.restartNodes();
         cluster.loop.advanceTime(5_000);
         assertThat(executeCommand(cancellation)).isCompletedWithValue(Optional.empty());
+    }
+
+    @Test
+    void lossOfMajorityCancelsPausesAndHoldsInEveryQueue() {
+        QueueName name = new QueueName("tools");
+        ChangeId id = new ChangeId("other");
+        cluster.loop.advanceTime(1_000);
+        executeCommand(new Control.SetQueue(name, QueueSettings.INITIAL.withMainline("", "tools"), "admin"))
+                .join();
+        executeCommand(new Command.InQueue(name, VirtualCluster.createSubmission(id.value(), "x", 100)))
+                .join();
+        cluster.loop.advanceTime(1_000);
+        assertThat(worker.runningBuilds).hasSize(1);
+        cluster.usesFence = true;
+        cluster.consensus.lossTimeMs = Optional.of(0L);
+
+        cluster.recoverFromEntries(cluster.consensus.getEntryCount());
+        cluster.loop.advanceTime(5_000);
+
+        QueueView queue =
+                QueueService.requireQueue(cluster.stores.get("a").getView().getCluster(), name);
+        assertThat(queue.getLandingPause()).isNotNull();
+        assertThat(queue.getMainline().getHeldChanges())
+                .singleElement()
+                .satisfies(change -> assertThat(change.getBuildRecords())
+                        .map(BuildRecord::result)
+                        .containsExactly(BuildResult.CANCELLED));
+        assertThat(executeCommand(new Command.InQueue(name, new Command.CancelChange(id, "admin", true))))
+                .isCompletedExceptionally();
     }
 
     private CompletableFuture<Optional<Rejection>> executeCommand(Command command) {

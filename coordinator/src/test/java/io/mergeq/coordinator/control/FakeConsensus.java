@@ -1,7 +1,10 @@
 package io.mergeq.coordinator.control;
 
 import com.google.protobuf.ByteString;
+import io.mergeq.core.command.Command;
 import io.mergeq.loop.EventLoop;
+import io.mergeq.protocol.storage.CommandBatchCodec;
+import io.mergeq.protocol.storage.EncodedCommand;
 import io.mergeq.replication.CommittedEntry;
 import io.mergeq.replication.Membership;
 import io.mergeq.replication.ReplicatedLog;
@@ -81,6 +84,21 @@ final class FakeConsensus {
         nodes.clear();
         entries.replaceAll(stored -> new StoredEntry("", stored.entry()));
         leaderId = null;
+    }
+
+    /** Replaces the log with one entry that an earlier release has committed. */
+    void replaceLog(Command... commands) {
+        removeNodes();
+        entries.clear();
+        byte[] data = CommandBatchCodec.encodeEntry(1, EncodedCommand.encodeCommands(List.of(commands)), false);
+        entries.add(new StoredEntry(
+                "", new CommittedEntry<>(entries.size() + term, term, ByteString.copyFrom(data), null)));
+    }
+
+    List<Command> getCommands(int entryIndex) {
+        return CommandBatchCodec.decodeEntry(
+                        entries.get(entryIndex).entry().data().toByteArray())
+                .commands();
     }
 
     int getEntryCount() {

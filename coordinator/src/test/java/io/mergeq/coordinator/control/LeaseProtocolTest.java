@@ -3,8 +3,8 @@ package io.mergeq.coordinator.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.coordinator.routing.PeerService;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.BuildResult;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;

@@ -9,15 +9,14 @@ import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitChangeProto;
-import io.mergeq.git.TextPayloadCodec;
 import io.mergeq.protocol.transport.ChannelFactory;
 import io.mergeq.replication.ReplicatedLog;
 import java.util.List;
@@ -95,13 +94,11 @@ class SizeLimitTest {
         var message = change.toProto()
                 .setAnalysis(GitChangeProto.Analysis.newBuilder().setPin("pin"))
                 .build();
-        Payload expected = new Payload(
-                "git/1",
-                "a".repeat(40) + "\n" + "b".repeat(40) + "\nbranch",
-                textPayload ? new byte[0] : change.toPayload().binaryData(),
-                List.of());
+        Payload expected = change.toPayload();
+        String text = "a".repeat(40) + "\n" + "b".repeat(40) + "\nbranch\n" + """
+                {"own_commits":[],"pin":"pin","graph_edit":{"edited_targets":[],"new_inputs":[],"unknown":false}}""";
         var unused = follower.executeCommand(createSubmission(
-                "c1", textPayload ? TextPayloadCodec.encodeChange(message) : GitChange.createPayload(message)));
+                "c1", textPayload ? new Payload("git/1", text, List.of()) : GitChange.createPayload(message)));
         VirtualWorker worker = cluster.addWorker("worker", 1);
         cluster.loop.advanceTime(1_000);
 

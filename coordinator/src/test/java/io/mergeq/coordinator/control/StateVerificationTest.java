@@ -5,54 +5,45 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.config.Labels;
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.Transition;
-import io.mergeq.core.attribution.DeferredFailure;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.InMemoryChangeHistory;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.DeferredFailure;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.planner.verdict.Failures;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StateVerificationTest {
     private static final SessionId SESSION = new SessionId("session");
 
-    private final StateVerification verification = new StateVerification();
+    private final StateVerification verification = new StateVerification(this::getRulesVersion);
     private QueueStateMachine machine;
     private long index;
 
     @ParameterizedTest
-    @CsvSource({"2, true, false", "2, false, true", "3, true, true"})
-    void onlyALandingThatCanDifferInAnEarlierReleaseNeedsADigest(
-            int rulesVersion, boolean hasStaleDeferral, boolean expectedVerified) {
+    @ValueSource(ints = {RulesVersion.V1, RulesVersion.V2, RulesVersion.V3})
+    void needsADigestThatFollowsEveryEntryOfAnEarlierRelease(int rulesVersion) {
         machine = new QueueStateMachine(new InMemoryChangeHistory(), rulesVersion);
         verification.startReplay();
         applyCommand(new Command.InitializeQueue(100));
+        verification.finishReplay();
         applyCommand(new Command.OpenSession(SESSION, "worker", 100, 0, Labels.DEFAULT));
-        List.of("first", "second", "head").forEach(id -> applyCommand(VirtualCluster.createSubmission(id, "x", 1)));
-        for (int count = 0; count < VerdictRules.MAX_MATCHING_FAILURES; count++) {
-            runBuild("head", BuildResult.FAILED);
-        }
+        verification.recordAgreement(index);
+        assertThat(verification.isVerified()).as("before the upgrade").isFalse();
 
-        if (hasStaleDeferral) {
-            machine.getView().findUndecidedChange(new ChangeId("head")).deferredFailure =
-                    new DeferredFailure(null, List.of());
-        }
-        runBuild("first", BuildResult.PASSED);
-        verification.finishReplay(rulesVersion);
-
-        assertThat(verification.isVerified()).isEqualTo(expectedVerified);
+        applyCommand(new Command.RaiseRulesVersion(RulesVersion.V4));
         verification.recordAgreement(index - 1);
-        assertThat(verification.isVerified()).as("after an earlier digest").isEqualTo(expectedVerified);
+        assertThat(verification.isVerified()).as("after an earlier digest").isFalse();
         verification.recordAgreement(index);
         assertThat(verification.isVerified()).isTrue();
     }
@@ -61,6 +52,8 @@ class StateVerificationTest {
     @Test
     void landingEvaluatesAHeadWhoseProbeWasRefutedEarlier() {
         machine = new QueueStateMachine(new InMemoryChangeHistory(), RulesVersion.V2);
+        verification.startReplay();
+        verification.finishReplay();
         applyCommand(new Command.InitializeQueue(100));
         applyCommand(new Command.OpenSession(SESSION, "worker", 100, 0, Labels.DEFAULT));
         List.of("first", "second", "cancelled", "head")
@@ -69,7 +62,7 @@ class StateVerificationTest {
         applyCommand(
                 new Command.FundBuild(head.getId(), BuildKind.PROBE, List.of(), List.of(new ChangeId("cancelled"))));
         applyCommand(new Command.CancelChange(new ChangeId("cancelled"), "admin", true));
-        for (int count = 0; count < VerdictRules.MAX_MATCHING_FAILURES; count++) {
+        for (int count = 0; count < Failures.MAX_MATCHING_FAILURES; count++) {
             runBuild("head", BuildResult.FAILED);
         }
         head.deferredFailure = new DeferredFailure(null, List.of());
@@ -92,6 +85,9 @@ class StateVerificationTest {
         verification.startEntry(++index);
         Transition transition = machine.applyCommand(0, command);
         assertThat(transition.rejection()).isNull();
-        transition.events().forEach(event -> verification.observeEvent(event, machine.getView()));
+    }
+
+    private int getRulesVersion() {
+        return machine.getView().getRulesVersion();
     }
 }

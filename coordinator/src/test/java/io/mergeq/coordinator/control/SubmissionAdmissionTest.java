@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.coordinator.PendingLimits;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.QueueSettings;
 import io.mergeq.protocol.storage.EncodedCommand;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class SubmissionAdmissionTest {
+    private static final QueueName TOOLS = new QueueName("tools");
     private final VirtualCluster cluster = new VirtualCluster(1);
     private final QueueStore store = cluster.stores.get("a");
 
@@ -61,6 +65,48 @@ class SubmissionAdmissionTest {
 
         assertThat(beforeBuilds).isCompletedWithValue(List.of(false));
         assertThat(afterBuilds).isCompletedWithValue(List.of(true));
+    }
+
+    @Test
+    void fullQueueRefusesNoChangeOfAnotherInTheSameBatch() {
+        SubmissionAdmission admission = createAdmission(1, Long.MAX_VALUE);
+        addQueue(admission);
+
+        var result = executeCommands(
+                admission,
+                createSubmission("a"),
+                createSubmission("b"),
+                new Command.InQueue(TOOLS, createSubmission("c")));
+        var later = executeCommands(admission, new Command.InQueue(TOOLS, createSubmission("d")));
+        cluster.loop.advanceTime(100);
+
+        assertThat(result).isCompletedWithValue(List.of(true, true, false));
+        assertThat(later).isCompletedWithValue(List.of(true));
+    }
+
+    @Test
+    void oneQueueLeavesBytesForTheOthers() {
+        SubmissionAdmission admission = createAdmission(Integer.MAX_VALUE, 100_000);
+        addQueue(admission);
+        boolean isFull = false;
+        for (int index = 0; !isFull; index++) {
+            var result = executeCommands(admission, createSubmission("c" + index));
+            cluster.loop.advanceTime(100);
+            isFull = result.join().get(0);
+        }
+
+        var first = executeCommands(admission, new Command.InQueue(TOOLS, createSubmission("first")));
+        var second = executeCommands(admission, new Command.InQueue(TOOLS, createSubmission("second")));
+        cluster.loop.advanceTime(100);
+
+        assertThat(List.of(first.join(), second.join())).containsOnly(List.of(false));
+    }
+
+    private void addQueue(SubmissionAdmission admission) {
+        var unused = executeCommands(
+                admission, new Control.SetQueue(TOOLS, QueueSettings.INITIAL.withMainline("", "tools"), "admin"));
+        cluster.loop.advanceTime(100);
+        assertThat(store.getView().getCluster().findQueue(TOOLS)).isNotNull();
     }
 
     private SubmissionAdmission createAdmission(int maxCount, long maxBytes) {

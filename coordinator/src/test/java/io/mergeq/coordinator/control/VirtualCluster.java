@@ -11,13 +11,13 @@ import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.state.SlotLedger;
 import io.mergeq.loop.VirtualEventLoop;
 import io.mergeq.planner.Policy;
 import java.time.Clock;
@@ -70,9 +70,13 @@ final class VirtualCluster {
 
     /** Replaces every coordinator with one that replays the log. The workers keep running. */
     void restartNodes() {
+        restartNodes((peerId, service) -> service);
+    }
+
+    void restartNodes(BiFunction<String, PeerService, PeerService> peerDecorator) {
         consensus.removeNodes();
         stores.clear();
-        startNodes(Instant.parse("2030-01-01T00:00:00Z").plusMillis(loop.getNowMs()), (peerId, service) -> service);
+        startNodes(Instant.parse("2030-01-01T00:00:00Z").plusMillis(loop.getNowMs()), peerDecorator);
     }
 
     private void startNodes(Instant firstWallTime, BiFunction<String, PeerService, PeerService> peerDecorator) {
@@ -82,7 +86,7 @@ final class VirtualCluster {
             QueueReplica replica = new QueueReplica(
                     loop, loop, Clock.fixed(wallTime, ZoneOffset.UTC), stores.get(nodeId), Policy.SINGLE_PATH);
             ControlSettings settings = new ControlSettings(
-                    nodeId, BUDGET, Policy.SINGLE_PATH, 60_000, 5_000, 10_000, PendingLimits.NONE, usesFence);
+                    nodeId, BUDGET, 1, Policy.SINGLE_PATH, 60_000, 5_000, 10_000, PendingLimits.NONE, usesFence);
             Controller controller = new Controller(
                     settings,
                     loop,

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.config.Labels;
 import io.mergeq.coordinator.lease.WorkerGateway;
 import io.mergeq.coordinator.lease.WorkerStream;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.CoordinatorMessageCodec;
 import io.mergeq.protocol.session.WorkerMessage;
@@ -35,6 +35,7 @@ final class VirtualWorker implements CoordinatorTransport, ActivityRecorder {
     double duplicateProbability;
     long maxDelayMs;
     BuildRequest lastRequest;
+    boolean lacksQueueSupport;
 
     private final VirtualCluster cluster;
 
@@ -73,8 +74,12 @@ final class VirtualWorker implements CoordinatorTransport, ActivityRecorder {
             @Override
             public void sendMessage(WorkerMessage message) {
                 sentMessages.add(message);
-                transmitMessage(() -> gateway.receiveMessage(
-                        stream, WorkerMessageCodec.decodeMessage(WorkerMessageCodec.encodeMessage(message))));
+                var encoded = WorkerMessageCodec.encodeMessage(message).toBuilder();
+                if (lacksQueueSupport && encoded.hasHeartbeat()) {
+                    encoded.getHeartbeatBuilder().clearSupportsQueues();
+                }
+                transmitMessage(
+                        () -> gateway.receiveMessage(stream, WorkerMessageCodec.decodeMessage(encoded.build())));
             }
 
             @Override
@@ -89,7 +94,7 @@ final class VirtualWorker implements CoordinatorTransport, ActivityRecorder {
         assertThat(cluster.startedBuilds.add(request.id()))
                 .as("first start of %s", request.id())
                 .isTrue();
-        assertThat(cluster.getLedger().findChargedBuild(request.id()))
+        assertThat(cluster.getLedger().getCluster().findRun(request.id()))
                 .as("slot of %s at its start", request.id())
                 .isNotNull();
         runningBuilds.add(request.id());
@@ -99,7 +104,7 @@ final class VirtualWorker implements CoordinatorTransport, ActivityRecorder {
     @Override
     public void recordBuildStop(SessionId session, BuildId build, BuildReport report) {
         if (!cluster.discardedBuilds.contains(build)) {
-            assertThat(cluster.getLedger().findChargedBuild(build))
+            assertThat(cluster.getLedger().getCluster().findRun(build))
                     .as("slot of %s at its stop", build)
                     .isNotNull();
         }

@@ -10,27 +10,33 @@ import io.mergeq.api.ErrorCode;
 import io.mergeq.api.HealthProblem;
 import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.coordinator.landing.FailureIsolation;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.attribution.AttributionCheck;
-import io.mergeq.core.attribution.Outage;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.Outage;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.QueueOverrides;
+import io.mergeq.core.model.QueueSettings;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.SessionLimits;
+import io.mergeq.core.model.Submission;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -177,6 +183,40 @@ class ExplanationRoutesTest {
     }
 
     @Test
+    void holdForVerificationHidesNoPauseOrProblem() {
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.LATEST));
+        submitChange("a", "x");
+        server.service.applyCommand(new Command.HoldChanges(List.of(new ChangeId("a")), HoldReason.UNVERIFIED));
+        assertThat(explainChange("a").summary()).contains("no worker accepts builds");
+
+        openSession();
+        assertThat(explainChange("a").summary()).contains("outside the queue");
+
+        server.createClient("admin").getControls().pauseLanding("release freeze");
+        assertThat(explainChange("a").waitReason()).isEqualTo(WaitReason.PAUSED);
+
+        server.service.applyCommand(new AttributionCommand.SetOutage(new Outage(0, new BuildId(1), false)));
+        assertThat(explainChange("a").waitReason()).isEqualTo(WaitReason.OUTAGE);
+    }
+
+    @Test
+    void namesWhyActiveWorkersCannotBuildTheQueue() {
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.LATEST));
+        openSession();
+        submitChange("a", "x");
+
+        server.service.applyCommand(new Command.SetSessionLimits(SESSION, new SessionLimits(false, List.of(""))));
+        assertThat(explainChange("a").summary()).contains("no worker can fetch this queue's repository");
+
+        server.service.applyCommand(new Command.SetSessionLimits(SESSION, SessionLimits.NO_QUEUE_SUPPORT));
+        server.service.applyCommand(new Control.SetQueue(
+                QueueName.DEFAULT,
+                QueueSettings.INITIAL.withOverrides(new QueueOverrides(null, null, "make", null)),
+                "admin"));
+        assertThat(explainChange("a").summary()).contains("the workers run a release that cannot build this queue");
+    }
+
+    @Test
     void warnsOnlyOfBuildsThatHoldTheChange() {
         server.service.landProbability = 0.1;
         openSession();
@@ -208,6 +248,19 @@ class ExplanationRoutesTest {
 
         openSession();
         assertThat(explainChange("a").waitReason()).isEqualTo(WaitReason.PLANNING);
+    }
+
+    @Test
+    void namesAWorkersProblemOnlyForAChangeWhoseBuildWasGivenUp() {
+        openSession();
+        submitChange("a", "x");
+        submitChange("b", "y");
+        runBuild("a", BuildResult.CANCELLED);
+        server.health.addCheck(HealthProblem.Kind.WORKER_CANNOT_FETCH, () -> Optional.of("worker cannot fetch"));
+        server.health.runChecks();
+
+        assertThat(explainChange("a").summary()).endsWith("does not count against it: worker cannot fetch");
+        assertThat(explainChange("b").waitReason()).isEqualTo(WaitReason.PLANNING);
     }
 
     @Test
@@ -254,6 +307,48 @@ class ExplanationRoutesTest {
 
         server.service.applyCommand(new Command.FundBuild(new ChangeId("b"), BuildKind.PROBE, List.of()));
         assertThat(explainChange("b").waitReason()).isEqualTo(WaitReason.BUILDING);
+    }
+
+    @Test
+    void namesTheOtherMembersOfAGroupAndTheCauseOfASeparation() {
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.V5));
+        openSession();
+        server.service.applyCommand(new Command.InitializeGroupSize(8));
+        List.of("dependency", "a", "b", "c", "d").forEach(id -> submitChange(id, "x"));
+        server.service.applyCommand(new Command.FundGroup(
+                Stream.of("a", "b", "c", "d").map(ChangeId::new).toList(),
+                BuildKind.SPECULATIVE,
+                List.of(),
+                List.of()));
+
+        ChangeExplanation running = explainChange("b");
+        assertThat(running.summary())
+                .startsWith("It is being built with a, c and 1 more to save build slots. If build b1 passes");
+        assertThat(running.change().builds().get(0).members()).containsExactly("a", "b", "c", "d");
+
+        server.service.applyCommand(
+                new Command.FinishBuild(new BuildId(1), SESSION, BuildReport.of(BuildResult.PASSED)));
+        assertThat(explainChange("b").waitReason()).isEqualTo(WaitReason.DEPENDENCIES);
+        assertThat(explainChange("b").summary()).startsWith("A build with a, c and 1 more passed.");
+
+        server.service.applyCommand(new MainlineCommand.SeparateChange(new ChangeId("b"), "it did not merge"));
+        server.service.applyCommand(new Command.FundBuild(new ChangeId("b"), BuildKind.SPECULATIVE, List.of()));
+        assertThat(explainChange("b").summary()).endsWith("It needs a build of its own: it did not merge");
+    }
+
+    @Test
+    void showsAChangeThatIsVerifiedOutsideTheQueueAsBuilding() {
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.V5));
+        openSession();
+        List<ChangeId> ids = List.of(new ChangeId("a"), new ChangeId("b"));
+        ids.forEach(id -> submitChange(id.value(), "x"));
+        server.service.applyCommand(new Command.HoldChanges(ids, HoldReason.UNVERIFIED));
+        assertThat(explainChange("a").waitReason()).isEqualTo(WaitReason.BUDGET);
+
+        server.service.applyCommand(new Command.FundGroup(ids, BuildKind.PROBE, List.of(), List.of()));
+
+        assertThat(explainChange("a").waitReason()).isEqualTo(WaitReason.BUILDING);
+        assertThat(explainChange("a").summary()).contains("built with b", "only tests them", "overloaded");
     }
 
     private void openSession() {

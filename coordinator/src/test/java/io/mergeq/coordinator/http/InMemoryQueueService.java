@@ -5,11 +5,12 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.PreparedSnapshot;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.queue.SubmissionView;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.SubmissionView;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
 import io.mergeq.protocol.storage.CommandBatch;
@@ -78,18 +79,19 @@ public final class InMemoryQueueService implements QueueService {
     }
 
     @Override
-    public <T> CompletableFuture<T> readPlanner(BiFunction<QueueView, Planner, T> reader) {
-        return readState(queue -> reader.apply(queue, createPlanner(queue)));
+    public <T> CompletableFuture<T> readPlanner(QueueName name, BiFunction<QueueView, Planner, T> reader) {
+        return forQueue(name).readState(queue -> reader.apply(queue, createPlanner(queue)));
     }
 
     @Override
-    public <T> CompletableFuture<T> readQueue(BiFunction<QueueView, SubmissionView, T> reader) {
-        return readState(queue -> reader.apply(queue, store.getSubmissionView()));
+    public <T> CompletableFuture<T> readQueue(QueueName name, BiFunction<QueueView, SubmissionView, T> reader) {
+        return forQueue(name).readState(queue -> reader.apply(queue, store.getSubmissionView(name)));
     }
 
     @Override
-    public <T> CompletableFuture<T> readCopy(BiFunction<QueueView, SubmissionView, T> reader) {
-        return readCopyGate.thenApply(unused -> runReader(queue -> reader.apply(queue, store.getSubmissionView())));
+    public <T> CompletableFuture<T> readCopy(QueueName name, BiFunction<QueueView, SubmissionView, T> reader) {
+        return readCopyGate.thenApply(unused -> runReader(queue ->
+                reader.apply(QueueService.requireQueue(queue.getCluster(), name), store.getSubmissionView(name))));
     }
 
     @Override
@@ -113,6 +115,16 @@ public final class InMemoryQueueService implements QueueService {
         return getHistory().getLastEventSequence() > sequence
                 ? CompletableFuture.completedFuture(null)
                 : nextEntry.copy().completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitEventAfter(QueueName queue, long sequence, Duration timeout) {
+        return awaitEventAfter(sequence, timeout);
+    }
+
+    @Override
+    public long getLastEventSequence(QueueName queue) {
+        return store.getHistory().getLastEventSequence();
     }
 
     @Override

@@ -7,12 +7,12 @@ import static org.awaitility.Awaitility.await;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.SessionId;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -40,10 +40,10 @@ class MonitoringRoutesTest {
         server.createClient("admin").getControls().pauseLanding("first\n\ndata: second");
 
         assertThat(readMessage(resumed)).containsExactly(": heartbeat", "id: 2");
-        assertThat(readMessage(resumed)).startsWith("id: 3").last().asString().contains("\"change\":\"b\"");
+        assertThat(readEvent(resumed)).startsWith("id: 3").last().asString().contains("\"change\":\"b\"");
         assertThat(readMessage(live)).containsExactly(": heartbeat", "id: 3");
-        assertThat(readMessage(live))
-                .isEqualTo(readMessage(resumed))
+        assertThat(readEvent(live))
+                .isEqualTo(readEvent(resumed))
                 .hasSize(2)
                 .startsWith("id: 4")
                 .last()
@@ -99,5 +99,14 @@ class MonitoringRoutesTest {
 
     private static List<String> readMessage(Iterator<String> lines) {
         return Stream.generate(lines::next).takeWhile(line -> !line.isEmpty()).toList();
+    }
+
+    /** Skips further heartbeats, which a slow machine gets before the event. */
+    private List<String> readEvent(Iterator<String> lines) {
+        List<String> message = readMessage(lines);
+        while (message.get(0).equals(": heartbeat")) {
+            message = readMessage(lines);
+        }
+        return message;
     }
 }

@@ -10,12 +10,13 @@ import com.networknt.schema.SpecificationVersion;
 import io.mergeq.api.ApiJson;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SessionId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpRequest;
@@ -34,8 +35,16 @@ import org.junit.jupiter.api.io.TempDir;
 /** A new route needs an entry in {@code io.mergeq.api.openapi.Operations}, and a request in this test. */
 class OpenApiTest {
     /** The operations that need a repository, a worker, a session or a single-use code to succeed. Only their refusal is exercised here. */
-    private static final Set<String> REFUSED_OPERATIONS =
-            Set.of("POST /v1/branch-submissions", "GET /v1/builds/{id}/log", "POST /auth/redeem", "POST /v1/sign-out");
+    private static final Set<String> REFUSED_OPERATIONS = Set.of(
+            "POST /v1/branch-submissions",
+            "POST /v1/queue/rollback",
+            "POST /v1/ci-trials",
+            "GET /v1/builds/{id}/log",
+            "GET /v1/builds/{id}/tests",
+            "POST /v1/builds/{id}/tests",
+            "POST /v1/builds/{id}/test-reports",
+            "POST /auth/redeem",
+            "POST /v1/sign-out");
 
     @AutoClose
     private ServerFixture server;
@@ -87,11 +96,37 @@ class OpenApiTest {
         checkExchange("POST /v1/workers/w/undrain?control_version=4", "", 200);
         checkExchange("POST /v1/changes/b/urgency?control_version=5", "{'urgent':true}", 200);
         checkExchange("GET /v1/changes?state=pending&author=admin&target=x&limit=1", "", 200);
+        checkExchange("POST /v1/change-confirmations", "{'changes':['b']}", 200);
+        checkExchange("POST /v1/ci-run-releases", "{'runs':['b9']}", 200);
         checkExchange("POST /v1/changes/b/cancel", "", 200);
         checkExchange("GET /v1/changes/a", "", 200);
+        checkExchange("POST /v1/ci-trials", "{}", 400);
         checkExchange("GET /v1/builds/b1/log", "", 404);
+        checkExchange("GET /v1/builds/b1/tests", "", 404);
+        checkExchange("POST /v1/builds/b1/tests", "{'targets':[],'tests':[{'name':'a','result':'failed'}]}", 404);
+        checkExchange("POST /v1/builds/b1/test-reports?target=x", "<testsuite/>", 404);
         checkExchange("POST /v1/branch-submissions", "{'id':'c','ref':'topic'}", 400);
+        checkExchange("POST /v1/queue/rollback?control_version=6", "{'remote_commit':'a1','action':'push'}", 400);
         checkExchange("GET /v1/changes/absent", "", 404);
+        checkExchange("POST /v1/change-cancellations", "{'changes':['b','absent']}", 200);
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.LATEST));
+        checkExchange("POST /v1/ci-checks", "{'revision':1,'checks':['linux']}", 200);
+        checkExchange("POST /v1/queues", "{'name':'tools','options':{'merge_method':'merge'}}", 200);
+        checkExchange("POST /v1/queue/settings?queue=tools&control_version=7", "{'reset':['merge_method']}", 200);
+        checkExchange("POST /v1/queue/pause?queue=tools", "{'reason':'freeze'}", 200);
+        checkExchange("GET /v1/events?queue=tools", "", 200);
+        checkExchange("POST /v1/queue/remove?queue=tools&control_version=9", "", 200);
+        checkExchange(
+                "POST /v1/queue/quarantine?control_version="
+                        + server.client.getQueueSummary().controlVersion(),
+                "{'test':'a#b','until_ms':99999999999999,'reason':'slow'}",
+                200);
+        checkExchange("GET /v1/tests", "", 200);
+        checkExchange(
+                "POST /v1/queue/end-quarantine?control_version="
+                        + server.client.getQueueSummary().controlVersion(),
+                "{'test':'a#b'}",
+                200);
         checkExchange("POST /v1/coordinators", "{'name':'d','replaces':'absent'}", 409);
         checkExchange("POST /v1/coordinators", "{'name':'d'}", 200);
         checkExchange("GET /v1/coordinators", "", 200);
@@ -129,7 +164,7 @@ class OpenApiTest {
         }
         String json = body.replace('\'', '"');
         assertThat(operation.has("requestBody")).as("%s has a body", name).isEqualTo(!json.isEmpty());
-        if (!json.isEmpty()) {
+        if (!json.isEmpty() && !operation.at("/requestBody/content").has("application/xml")) {
             assertMatchesSchema(operation.get("requestBody"), json);
         }
         HttpRequest request = server.createBuilder(requestLine.substring(requestLine.indexOf('/')), "admin")

@@ -16,15 +16,15 @@ import io.mergeq.api.ErrorCode;
 import io.mergeq.api.EventPage;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.Submission;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -85,8 +85,11 @@ class ReadRoutesTest {
                 .containsExactly(new ClusterStatus.WorkerStatus("worker", 4, 1, false, false, null, null));
 
         BuildId build = server.service
-                .readState(queue ->
-                        queue.getLedger().getSessionBuilds(session).get(0).getId())
+                .readState(queue -> queue.getLedger()
+                        .getCluster()
+                        .getSessionRuns(session)
+                        .get(0)
+                        .getId())
                 .join();
         server.service.applyCommand(new Command.FinishBuild(build, session, BuildReport.of(BuildResult.PASSED)));
         ChangeDetail change = server.client.getChange("a");
@@ -151,8 +154,8 @@ class ReadRoutesTest {
                 .extracting(entry -> entry.event().findChangeId())
                 .containsExactly("d");
         assertThat(server.client.getEvents(second.nextCursor(), 3, Duration.ofMillis(10)))
-                .isEqualTo(
-                        new EventPage(List.of(), server.client.getQueueSummary().eventCursor()));
+                .isEqualTo(new EventPage(
+                        List.of(), null, server.client.getQueueSummary().eventCursor()));
     }
 
     @ParameterizedTest

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
+import io.mergeq.api.BuildTests;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.client.QueueClient;
@@ -21,7 +22,13 @@ import io.mergeq.config.Token;
 import io.mergeq.config.User;
 import io.mergeq.coordinator.auth.InMemoryRevocations;
 import io.mergeq.coordinator.health.ClusterHealth;
+import io.mergeq.coordinator.logs.BuildTestStore;
+import io.mergeq.coordinator.queues.QueueDirectory;
+import io.mergeq.coordinator.queues.QueueServices;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.QueueSettings;
 import io.mergeq.protocol.logs.LogChunk;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -34,13 +41,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** An HTTP server on a free loopback port. Its users are the administrator {@code admin} and two submitters. */
+/** An HTTP server on a free loopback port. Its users are the administrator {@code admin} and three submitters, of whom
+ * {@code carol} may use {@link #TOOLS_URL} instead of the cluster's own repository. The reporters {@code ci} and {@code tools-ci} differ likewise.
+ */
 final class ServerFixture implements AutoCloseable {
     static final Limits LIMITS = new Limits(100_000, 50, 40);
 
+    static final String TOOLS_URL = "/repositories/tools";
     static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    private static final Map<String, Role> ROLES =
+            Map.of("admin", Role.ADMINISTRATOR, "ci", Role.REPORTER, "tools-ci", Role.REPORTER);
 
     final InMemoryQueueService service = new InMemoryQueueService();
     final ClusterHealth health = new ClusterHealth(InstantSource.system());
@@ -49,8 +63,19 @@ final class ServerFixture implements AutoCloseable {
     /** The log of every build. */
     volatile Optional<LogChunk> log = Optional.empty();
 
-    private final Map<String, Token> tokens =
-            Map.of("admin", Token.generate(), "alice", Token.generate(), "bob", Token.generate());
+    private final Map<String, Token> tokens = Map.of(
+            "admin",
+            Token.generate(),
+            "alice",
+            Token.generate(),
+            "bob",
+            Token.generate(),
+            "carol",
+            Token.generate(),
+            "ci",
+            Token.generate(),
+            "tools-ci",
+            Token.generate());
     private final ClientConfig clientConfig;
     private final HttpServer server;
 
@@ -72,8 +97,11 @@ final class ServerFixture implements AutoCloseable {
         List<User> users = tokens.entrySet().stream()
                 .map(entry -> new User(
                         entry.getKey(),
-                        entry.getKey().equals("admin") ? Role.ADMINISTRATOR : Role.SUBMITTER,
-                        entry.getValue().computeHash()))
+                        ROLES.getOrDefault(entry.getKey(), Role.SUBMITTER),
+                        entry.getValue().computeHash(),
+                        List.of("carol", "tools-ci").contains(entry.getKey())
+                                ? List.of("/repositories/tool*")
+                                : User.DEFAULT_REPOSITORIES))
                 .toList();
         Credentials credentials = Credentials.of(cluster.peerToken(), users);
         service.applyCommand(new Command.InitializeQueue(cluster.budget()));
@@ -85,6 +113,7 @@ final class ServerFixture implements AutoCloseable {
                         base.listenHost(),
                         base.dataDirectory(),
                         base.budget(),
+                        base.maxGroupSize(),
                         base.policy(),
                         base.timings(),
                         limits,
@@ -94,9 +123,10 @@ final class ServerFixture implements AutoCloseable {
                 service,
                 new InMemoryMembershipService(base.peers()),
                 (build, offset) -> log,
+                new InMemoryTestStore(),
                 new InMemoryRevocations(),
                 health,
-                Optional.empty());
+                new UncheckedQueues());
         clientConfig = cluster.createClientConfig();
         client = createClient("alice");
     }
@@ -164,6 +194,33 @@ final class ServerFixture implements AutoCloseable {
     @Override
     public void close() {
         server.close();
+    }
+
+    private static final class InMemoryTestStore implements BuildTestStore {
+        private final Map<BuildId, BuildTests> testsByBuild = new ConcurrentHashMap<>();
+
+        @Override
+        public Optional<BuildTests> findTests(BuildId build) {
+            return Optional.ofNullable(testsByBuild.get(build));
+        }
+
+        @Override
+        public void addTests(BuildId build, BuildTests tests) {
+            testsByBuild.merge(build, tests, BuildTests::mergeResults);
+        }
+    }
+
+    /** Simulates builds, but accepts any repository and branch. */
+    private static final class UncheckedQueues implements QueueDirectory {
+        @Override
+        public Optional<QueueServices> findServices(QueueName name) {
+            return Optional.empty();
+        }
+
+        @Override
+        public QueueSettings resolveSettings(QueueName name, QueueSettings settings) {
+            return settings.branch().isEmpty() ? SIMULATED.resolveSettings(name, settings) : settings;
+        }
     }
 
     private HttpRequest.Builder createBuilder(String path) {

@@ -6,6 +6,7 @@ import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.coordinator.queues.QueueDirectory;
 import io.mergeq.protocol.logs.LogChunk;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -109,8 +110,9 @@ class SlowClientTest {
     void pageEndsWithTheEventThatReachesTheElementLimit() {
         List.of("a", "b", "c").forEach(id -> server.client.submitChange(ServerFixture.createRequest(id, "x", "y")));
         try (EventWatcher watcher = EventWatcher.start(server.service)) {
-            assertThat(new EventRoutes(server.service, watcher)
-                            .readPage(1, 100, 3)
+            assertThat(new EventRoutes(
+                                    server.service, new QueueAccess(server.service, QueueDirectory.SIMULATED), watcher)
+                            .readPage(event -> true, 1, 100, 3)
                             .events())
                     .hasSize(2);
         }

@@ -6,10 +6,11 @@ import io.mergeq.config.Labels;
 import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.Token;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.SessionId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -179,6 +180,6 @@ class LaunchTrackerTest {
     }
 
     private static JobSessions.WaitingBuild createBuild(String session, long id, boolean cancelling) {
-        return new JobSessions.WaitingBuild(new SessionId(session), new BuildId(id), cancelling);
+        return new JobSessions.WaitingBuild(QueueName.DEFAULT, new SessionId(session), new BuildId(id), cancelling);
     }
 }

@@ -11,7 +11,7 @@ import io.mergeq.config.Labels;
 import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.Token;
 import io.mergeq.config.WorkerCredential;
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

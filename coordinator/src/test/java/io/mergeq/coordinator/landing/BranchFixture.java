@@ -2,25 +2,25 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.SubmissionLog;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.state.SubmissionLog;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.PullRequestOrigin;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.submission.BranchRequest;
 import io.mergeq.git.submission.BranchSubmitter;
+import io.mergeq.git.submission.DefaultBranch;
 import io.mergeq.git.submission.SubmissionQueue;
 import io.mergeq.git.submission.SubmissionResult;
 import io.mergeq.git.targets.TargetAnalyzer;
 import java.io.IOException;
 import java.time.Clock;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,14 +33,22 @@ final class BranchFixture implements SubmissionQueue {
     private final BranchSubmitter submitter;
     private final Mirror mirror;
     private final MainlineInspector inspector;
+    private boolean findsIntents;
 
     BranchFixture(LandingFixture queue) throws IOException {
         this.queue = queue;
         mirror = queue.openMirror();
         TargetAnalyzer analyzer = queue.createAnalyzer(mirror);
         inspector = new MainlineInspector(mirror, analyzer, this::findFinalChange);
-        submitter = new BranchSubmitter(
-                mirror, analyzer, this, queue.options.commits(), 1_000, Duration.ZERO, Clock.systemUTC());
+        submitter = new BranchSubmitter(mirror, analyzer, this, queue.options.commits(), 1_000, Clock.systemUTC());
+    }
+
+    BranchSubmitter getSubmitter() {
+        return submitter;
+    }
+
+    Mirror getMirror() {
+        return mirror;
     }
 
     /** Submits {@code branch} with its name as the id. */
@@ -102,18 +110,24 @@ final class BranchFixture implements SubmissionQueue {
 
     @Override
     public Stream<FinalChange> streamLandedChanges() {
-        return Lists.reverse(List.copyOf(queue.history.getChanges())).stream()
-                .filter(change -> change.outcome().isLanded());
+        return queue.streamLandedChanges();
     }
 
     @Override
     public Optional<LandingIntent> findIntent(String tipCommit) {
-        return Optional.empty();
+        return queue.intents.stream()
+                .filter(intent -> findsIntents && intent.getTipCommit().equals(tipCommit))
+                .findFirst();
+    }
+
+    /** Until this call, the fixture behaves like a queue whose event log has lost the intents. */
+    void searchIntents() {
+        findsIntents = true;
     }
 
     @Override
     public SubmissionLog.Read readSubmissionLog(SubmissionLog.Entry knownEntry) {
-        return queue.machine.readSubmissionLog(knownEntry);
+        return queue.machine.getSubmissions(QueueName.DEFAULT).readSubmissionLog(knownEntry);
     }
 
     @Override
@@ -121,6 +135,16 @@ final class BranchFixture implements SubmissionQueue {
         new MainlineRecorder(
                         queue, mirror, inspector, queue.options, new FenceGuard(queue, mirror, queue.options, "own"))
                 .recordRemoteTip();
+    }
+
+    @Override
+    public Optional<DefaultBranch> findDefaultBranch() {
+        return Optional.empty();
+    }
+
+    @Override
+    public boolean hasOpenRollback() {
+        return queue.getMainline().getRollbacks().openRollback() != null;
     }
 
     @Override

@@ -2,11 +2,18 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.mainline.HoldReason;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
+import io.mergeq.core.command.Rejection;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.RulesVersion;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,11 +26,15 @@ class ContainedBranchTest {
     private static final Map<String, String> FIRST = Map.of("x/first", "1");
     private static final Map<String, String> SECOND = Map.of("x/second", "2");
 
-    private final LandingFixture queue;
-    private final OwnDiffFixture history;
+    private LandingFixture queue;
+    private OwnDiffFixture history;
 
     ContainedBranchTest(@TempDir Path directory) throws IOException {
-        queue = new LandingFixture(directory);
+        initializeQueue(directory, RulesVersion.LATEST);
+    }
+
+    private void initializeQueue(Path directory, int rulesVersion) throws IOException {
+        queue = new LandingFixture(directory, rulesVersion);
         history = new OwnDiffFixture(queue);
         history.pushCommit("first", "main", FIRST);
         history.pushCommit("second", "first", SECOND);
@@ -78,7 +89,7 @@ class ContainedBranchTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void waitsForChangeThatSupersedesContainer(boolean successorLands) throws IOException {
+    void landsAheadOfChangeThatSupersedesContainer(boolean successorLands) throws IOException {
         history.pushCommit("side", "main", Map.of("y/side", "1"));
         history.pushMerge("whole", "whole", "side");
         submitBranches("whole", "second", "side");
@@ -87,9 +98,9 @@ class ContainedBranchTest {
         history.branches.submitBranch("whole", new ChangeId("fixed"));
 
         if (successorLands) {
-            assertThat(history.landBranch("fixed")).containsOnlyKeys("x/first", "x/second", "x/third", "y/side");
-            queue.assertFailed("second", FailureReason.EMPTY_DIFF, "as part of change fixed");
-            queue.assertFailed("side", FailureReason.EMPTY_DIFF, "as part of change fixed");
+            assertThat(history.landBranch("second")).containsOnlyKeys("x/first", "x/second");
+            assertThat(history.landBranch("side")).containsOnlyKeys("y/side");
+            assertThat(history.landBranch("fixed")).containsOnlyKeys("x/third");
         } else {
             queue.cancelChange("fixed");
             assertThat(history.landBranch("side")).containsOnlyKeys("y/side");
@@ -108,6 +119,22 @@ class ContainedBranchTest {
         assertThat(history.landBranch("first")).isEqualTo(FIRST);
         assertThat(history.landBranch("third")).containsOnlyKeys("x/second", "y/third");
         queue.assertFailed("shortened", FailureReason.EMPTY_DIFF, "as part of change third");
+    }
+
+    @Test
+    void sharesNoGroupWithItsContainer() throws IOException {
+        submitBranches("whole", "second");
+        history.pushCommit("whole", "whole", Map.of("x/third", "3"));
+        history.branches.submitBranch("whole", new ChangeId("fixed"));
+        queue.applyCommand(new Command.InitializeGroupSize(2));
+        assertThat(queue.getView().getPendingChanges()).hasSize(2);
+
+        assertThat(queue.applyCommand(new Command.FundGroup(
+                        List.of(new ChangeId("second"), new ChangeId("fixed")),
+                        BuildKind.SPECULATIVE,
+                        List.of(),
+                        List.of())))
+                .isEqualTo(Rejection.Reason.INVALID_PATH);
     }
 
     @Test
@@ -133,7 +160,8 @@ class ContainedBranchTest {
     }
 
     @Test
-    void isSeparableOnlyFromAContainerThatLeavesItsFiles() throws IOException {
+    void isSeparableUnderRulesVersion4OnlyFromAContainerThatLeavesItsFiles(@TempDir Path directory) throws IOException {
+        initializeQueue(directory, RulesVersion.V4);
         history.pushCommit("whole", "whole", Map.of("x/first", "edited"));
         submitBranches("whole", "first", "second");
         assertThat(queue.getChange("first").getHoldHistory().separableContainers())
@@ -148,6 +176,67 @@ class ContainedBranchTest {
                 .containsExactly(new ChangeId("rewritten"));
         assertThat(queue.getChange("second").getHoldHistory().separableContainers())
                 .isEmpty();
+    }
+
+    /** The container edits a line of the contained change again, and restores another. */
+    @ParameterizedTest
+    @CsvSource({"is urgent, false", "is urgent, true", "precedes a successor, false", "precedes a successor, true"})
+    void containerLandsItsRemainingDiffAfterAContainedChangeThat(String cause, boolean onlyRestores)
+            throws IOException {
+        history.pushCommit("main", "main", Map.of("x/edited", "0", "x/restored", "0"));
+        queue.runLander();
+        Map<String, String> fix = Map.of("x/edited", "fixed", "x/restored", "fixed");
+        Map<String, String> rest = Map.of("x/restored", "0", onlyRestores ? "x/added" : "x/edited", "extended");
+        history.pushCommit("fix", "main", fix);
+        history.pushCommit("feature", "fix", rest);
+        submitBranches("feature", "fix");
+        String container = "feature";
+        if (cause.equals("is urgent")) {
+            queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("fix"), true, "ada"));
+            queue.applyCommand(new AttributionCommand.RetryHeldChange(new ChangeId("fix")));
+        } else {
+            container = "successor";
+            history.pushCommit("feature", "feature", Map.of());
+            history.branches.submitBranch("feature", new ChangeId(container));
+        }
+        queue.runBuilds("fix", container);
+
+        queue.runLander();
+        queue.assertLanded("fix");
+        assertThat(history.landBranch(container)).isEqualTo(rest);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void containerDoesNotUndoRevertOfContainedChange(boolean mergesCommits) throws IOException {
+        landFirstAheadOfContainer(mergesCommits);
+        history.pushCommit("main", "main", Map.of("x/first", ""));
+
+        history.resolveChange("whole");
+
+        queue.assertFailed("whole", FailureReason.MERGE_CONFLICT, "reverted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void containerIsHeldIfForcePushRemovesContainedChange(boolean mergesCommits) throws IOException {
+        landFirstAheadOfContainer(mergesCommits);
+
+        history.moveMainline(queue.remote.resolveRevision("main^"));
+
+        assertThat(queue.remote.listLandedChangeIds()).isEmpty();
+        assertThat(queue.getChange("whole").getHoldReason()).isEqualTo(HoldReason.REWRITE_CONFLICT);
+    }
+
+    private void landFirstAheadOfContainer(boolean mergesCommits) throws IOException {
+        if (mergesCommits) {
+            history.enableMergeCommits();
+        }
+        history.pushCommit("whole", "whole", Map.of("x/third", "3"));
+        submitBranches("whole", "first");
+        queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("first"), true, "ada"));
+        queue.applyCommand(new AttributionCommand.RetryHeldChange(new ChangeId("first")));
+        assertThat(history.landBranch("first")).isEqualTo(FIRST);
     }
 
     @Test

@@ -2,9 +2,9 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailureReason;
 import io.mergeq.git.targets.TargetAnalyzer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,10 +47,30 @@ class CurrentGraphTest {
         assertThat(queue.getChange("later").hasDependencies()).isFalse();
 
         branches.buildAndLand("earlier", "later");
-        queue.assertLanded("later");
+        queue.assertLanded();
 
-        branches.buildAndLand("earlier");
+        branches.buildAndLand("earlier", "later");
+        queue.assertLanded("earlier", "later");
         queue.assertLandedAsBuilt("earlier");
+    }
+
+    @Test
+    void widensAllOutdatedChangesTogetherAfterTwoSeparateOnes() throws IOException {
+        BranchFixture branches = new BranchFixture(queue);
+        String[] ids = {"c0", "c1", "c2", "c3", "c4"};
+        for (String id : ids) {
+            branches.submitNewBranch(id, "main", Map.of("x/" + id, "1"));
+        }
+        queue.targetCommand = Optional.of("sed 's,name: ,name: //,' .mergeq/targets.yaml");
+        queue.replaceLeader();
+        for (int index = 0; index < 4; index++) {
+            queue.runBuilds(queue.getView().getPendingChanges().stream()
+                    .map(Object::toString)
+                    .toArray(String[]::new));
+            queue.runLander();
+        }
+
+        queue.assertLanded(ids);
     }
 
     @Test

@@ -3,14 +3,13 @@ package io.mergeq.coordinator.landing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
-import io.mergeq.core.mainline.HoldReason;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.submission.AcceptedBranch;
@@ -85,8 +84,7 @@ class DirectPushTest {
         AcceptedBranch change =
                 new AcceptedBranch(spec, branch, new AcceptedBranch.Analysis(List.of(), null, null, edit, null));
         queue.runBeforeNextCommand(() -> {
-            queue.applyCommand(
-                    new Command.SubmitChange(new Submission(spec, change.toPayload(RulesVersion.LATEST), "ada", "")));
+            queue.applyCommand(new Command.SubmitChange(new Submission(spec, change.toPayload(), "ada", "")));
             queue.fundBuild("edge");
         });
         queue.fundBuild("other");
@@ -195,7 +193,7 @@ class DirectPushTest {
         queue.runBuilds("affected", "editor");
         queue.applyCommand(new Control.ResumeLanding("admin"));
         queue.runLander();
-        queue.assertLanded("other", "affected", "editor");
+        queue.assertLanded("affected", "other", "editor");
     }
 
     @Test

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.mergeq.core.command.Control;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.GitException;
+import io.mergeq.git.GitTimeoutException;
+import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.JobFile;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -18,6 +20,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +68,83 @@ class FailureIsolationTest {
 
         queue.assertLanded("before", "after");
         queue.assertFailed("bad", FailureReason.PUSH_REJECTED, "injected");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"timeout", "disk", "commit"})
+    void failsNoChangeWhoseCommitLacksAResource(String resource) throws IOException {
+        if (!resource.equals("commit")) {
+            injectError(
+                    resource.equals("timeout")
+                            ? new GitTimeoutException("injected")
+                            : new GitException("No space left on device"),
+                    (method, ids) -> method.equals("createCommits") && ids.contains("bad"));
+        }
+        submitPassedChanges();
+        if (resource.equals("commit")) {
+            queue.remote.getRemoteGit().runCommand("branch", "-D", "bad");
+            queue.remote.getRemoteGit().runCommand("gc", "--prune=now");
+        }
+        runSteps(30);
+
+        queue.assertLanded("before", "after");
+        assertThat(queue.getChange("bad")).isNotNull();
+        assertThat(queue.getMainline().getRemoteError()).contains("change bad cannot land");
+    }
+
+    @Test
+    void failsNoChangeThatFillsTheDiskOfTheRemote() throws IOException {
+        submitPassedChanges();
+        queue.remote.installHook(
+                "update", "! git cat-file -e $3:y/bad 2>/dev/null || { echo 'No space left on device'; exit 1; }");
+        runSteps(24);
+        queue.assertLanded("before", "after");
+
+        queue.remote.installHook("update", "");
+        queue.runLander();
+
+        queue.assertLanded("before", "after", "bad");
+    }
+
+    @Test
+    void spacesRetriesOfChangeThatKeepsTimingOutWhileOthersLand() throws IOException {
+        AtomicInteger attemptCount = new AtomicInteger();
+        injectError(
+                new GitTimeoutException("injected"),
+                (method, ids) ->
+                        method.equals("createCommits") && ids.contains("bad") && attemptCount.incrementAndGet() > 0);
+        submitPassedChanges();
+        runSteps(15);
+        queue.advanceLanderClock(Duration.ofMinutes(15));
+        runSteps(2);
+        int earlierCount = attemptCount.get();
+
+        runSteps(5);
+        assertThat(attemptCount).hasValue(earlierCount);
+        assertThat(queue.getMainline().getRemoteError()).contains("change bad cannot land");
+
+        queue.advanceLanderClock(Duration.ofHours(1));
+        runSteps(5);
+        assertThat(attemptCount).hasValue(earlierCount + 1);
+    }
+
+    /** The server sends no keepalives, and the pushes of the fence and of another change are fast. */
+    @Test
+    void landsChangeWhoseHookOutlastsTheIdleTimeout(@TempDir Path mirrorDirectory) throws IOException {
+        queue.startLeader(Mirror.open(mirrorDirectory, queue.remote.getUrl(), Duration.ofSeconds(1), Optional.empty()));
+        queue.remote.getRemoteGit().runCommand("config", "receive.keepAlive", "0");
+        queue.remote.installHook("update", "! git cat-file -e $3:y/slow 2>/dev/null || sleep 3");
+        queue.submitChange("slow", "y/slow", "1");
+        queue.runBuilds("slow");
+
+        for (int index = 0; index < 4 && queue.getChange("slow") != null; index++) {
+            runSteps(2);
+            queue.submitChange("fast" + index, "x/" + index, "1");
+            queue.runBuilds("fast" + index);
+            runSteps(2);
+        }
+
+        assertThat(queue.remote.listLandedChangeIds()).contains("slow", "fast0");
     }
 
     @Test
@@ -186,6 +267,29 @@ class FailureIsolationTest {
         queue.runBuilds("first", "second");
         runSteps(20);
         queue.remote.installHook("reference-transaction", "");
+        queue.runLander();
+
+        queue.assertLanded("first", "second");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "7, false", "16, false", "16, true", "40, false"})
+    void landsTheRequeuedChangeFirstAfterAFreeze(int stepCount, boolean replacesLeader) throws IOException {
+        queue.remote.installHook("reference-transaction", TRANSACTION_HOOK.formatted("true"));
+        queue.submitChange("first", "y/first", "1");
+        queue.submitChange("second", "y/second", "1");
+        queue.runBuilds("first");
+        runUntilRequeued("first");
+        queue.runBuilds("second");
+        runSteps(stepCount);
+        assertThat(Stream.generate(queue::runStep).limit(10).anyMatch(Lander.StepResult.BACK_OFF::equals))
+                .isTrue();
+        if (replacesLeader) {
+            queue.replaceLeader();
+        }
+        queue.remote.installHook("reference-transaction", "");
+        queue.runLander();
+        queue.runBuilds("second");
         queue.runLander();
 
         queue.assertLanded("first", "second");

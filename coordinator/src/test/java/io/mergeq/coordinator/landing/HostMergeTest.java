@@ -2,7 +2,7 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

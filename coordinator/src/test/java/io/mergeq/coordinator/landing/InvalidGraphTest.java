@@ -1,6 +1,6 @@
 package io.mergeq.coordinator.landing;
 
-import static io.mergeq.core.queue.FailureReason.INVALID_TARGET_GRAPH;
+import static io.mergeq.core.model.FailureReason.INVALID_TARGET_GRAPH;
 import static io.mergeq.git.targets.TargetAnalyzer.TARGETS_FILE;
 
 import java.io.IOException;

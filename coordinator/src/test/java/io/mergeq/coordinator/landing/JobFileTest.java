@@ -3,21 +3,29 @@ package io.mergeq.coordinator.landing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergeq.core.RulesVersion;
+import io.mergeq.config.CiConfig;
+import io.mergeq.config.RepositoryConfig;
 import io.mergeq.core.command.Control;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.command.MainlineCommand;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.CiChecks;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.state.Run;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.JobFile;
+import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.targets.TargetAnalyzer;
+import io.mergeq.planner.verdict.Failures;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +52,7 @@ class JobFileTest {
         queue.assertLanded("before", "edit");
 
         queue.fundBuild("after");
-        assertThat(queue.getView().getLedger().getJobRuns())
+        assertThat(queue.getView().getLedger().getRuns())
                 .extracting(run -> run.getSpec().job())
                 .containsExactly("test");
         queue.runBuilds();
@@ -52,11 +60,100 @@ class JobFileTest {
         queue.assertLanded("before", "edit", "after");
     }
 
+    @Test
+    void requiresTheConfiguredChecksThatNoJobNames() throws IOException {
+        CiConfig ci = new CiConfig(List.of("linux", "windows"), new CiConfig.Actions());
+        queue.options = LandingOptions.fromConfig(RepositoryConfig.of("").withCi(Optional.of(ci)));
+        queue.startLeader(queue.openMirror());
+        queue.runLander();
+        assertThat(queue.getView().getLedger().getJobs().getRequiredJobs())
+                .containsExactly(new RequiredJob("ci", "", List.of(), List.of(), ci.checks()));
+
+        queue.remote.pushToMainline(Map.of(JobFile.PATH, JOBS + "  - {name: ci, checks: [windows], targets: [x]}\n"));
+        queue.runLander();
+
+        assertThat(queue.getView().getLedger().getJobs().getRequiredJobs())
+                .containsExactly(
+                        new RequiredJob("test", "make", List.of(), List.of()),
+                        new RequiredJob("ci", "", List.of(), List.of("x"), List.of("windows")),
+                        new RequiredJob("team-ci", "", List.of(), List.of(), List.of("linux")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, ''", "1, linux", "1, linux;macos;windows", "2, ''", "2, linux"})
+    void leaderWithStaleChecksKeepsTheJobsAndReportsIt(long revision, String checks) throws IOException {
+        startLeaderWithChecks(2, "linux;windows");
+        List<RequiredJob> expectedJobs = queue.getView().getLedger().getJobs().getRequiredJobs();
+
+        startLeaderWithChecks(revision, checks);
+
+        assertThat(queue.getView().getLedger().getJobs().getRequiredJobs())
+                .isNotEmpty()
+                .isEqualTo(expectedJobs);
+        assertThat(queue.getView().getMainline().getRemoteError())
+                .contains("configuration is stale", "[linux, windows] at ci_revision 2", "ci_revision to 3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, ''", "3, macos", "2, linux;macos;windows", "1, linux;windows"})
+    void currentChecksTakeEffectAfterAStaleLeader(long revision, String checks) throws IOException {
+        startLeaderWithChecks(2, "linux;windows");
+        startLeaderWithChecks(0, "");
+
+        startLeaderWithChecks(revision, checks);
+
+        assertThat(queue.getView().getLedger().getJobs().getRequiredJobs())
+                .flatExtracting(RequiredJob::checks)
+                .isEqualTo(queue.options.getCiChecks().names());
+        assertThat(queue.getView().getLedger().getCi().checks().revision()).isEqualTo(Math.max(2, revision));
+        assertThat(queue.getView().getMainline().getRemoteError()).isNull();
+    }
+
+    @Test
+    void checkThatIsRecordedBeforeThePushStopsTheLanding() throws IOException {
+        queue.submitChange("a", "x/file", "text");
+        queue.runBuilds("a");
+        for (int stepCount = 0; stepCount < 100 && queue.getMainline().getIntent() == null; stepCount++) {
+            queue.runStep();
+        }
+        assertThat(queue.getMainline().getIntent()).isNotNull();
+
+        queue.applyCommand(new MainlineCommand.RecordCiChecks(new CiChecks(1, List.of("linux"))));
+        IntStream.range(0, 5).forEach(index -> queue.runStep());
+
+        assertThat(queue.getView().countPendingAndHeldChanges()).isOne();
+        assertThat(queue.getMainline().getRemoteError()).contains("configuration is stale");
+    }
+
+    /** {@code checks} are separated by semicolons. Without any, the configuration has no CI. */
+    private void startLeaderWithChecks(long revision, String checks) throws IOException {
+        Optional<CiConfig> ci = checks.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new CiConfig(List.of(checks.split(";")), new CiConfig.Actions()));
+        queue.options =
+                LandingOptions.fromConfig(RepositoryConfig.of("").withCi(ci)).withCiRevision(revision);
+        queue.startLeader(queue.openMirror());
+        assertThat(Stream.generate(queue::runStep).limit(100).allMatch(Lander.StepResult.CONTINUE::equals))
+                .isFalse();
+    }
+
+    @Test
+    void failsChangeThatAddsChecksToAQueueWithoutCi() throws IOException {
+        submitJobs(JOBS + "  - {name: windows, checks: [windows]}\n");
+        queue.runBuilds("edit");
+        queue.runLander();
+
+        queue.assertFailed("edit", FailureReason.INVALID_JOB_FILE, "the queue has no CI");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "'name: test, command: make', earlier job",
         "'name: lint, command: \"echo \\uD800\"', unpaired surrogate",
         "'name: lint', command: is required",
+        "'name: lint, checks: []', command: is required",
+        "'name: lint, checks: [a], command: lint', together with command",
+        "'name: lint, checks: [a], labels: [arm]', together with command or labels",
         "'name: lint, command: lint, label: [a]', unknown field",
         "'name: lint, command: lint, targets: [//app/...]', prefix",
         "'name: lint, command: lint, targets: [x, typo]', matches no target",
@@ -82,19 +179,6 @@ class JobFileTest {
     }
 
     @Test
-    void usesAReasonOfTheOlderReleaseDuringAnUpgrade(@TempDir Path directory) throws IOException {
-        LandingFixture upgrading = new LandingFixture(directory, RulesVersion.V2);
-        upgrading.submitChange(
-                upgrading.remote.createBranch("edit", Map.of(JobFile.PATH, JOBS + "  - {name: lint}\n")),
-                ChangeSpec.ALL_TARGETS,
-                null);
-        upgrading.runBuilds("edit");
-        upgrading.runLander();
-
-        upgrading.assertFailed("edit", FailureReason.PUSH_REJECTED, JobFile.PATH + ":4");
-    }
-
-    @Test
     void shadowModeValidatesTheFileOnlyInAMergeThatEditsIt() throws IOException {
         Mirror mirror = queue.openMirror();
         String tip = mirror.fetchMainline();
@@ -104,6 +188,7 @@ class JobFileTest {
         LandingRepository repository = new ShadowLandingRepository(
                 mirror,
                 new MainlineInspector(mirror, queue.createAnalyzer(mirror), queue.history::findChange),
+                /* ciRevision= */ 0,
                 () -> tip);
 
         assertThat(repository.countCommitsBeforeJobEdit(tip, List.of(unrelated)))
@@ -154,7 +239,8 @@ class JobFileTest {
         queue.runLander();
         submitJobs(JOBS);
         queue.fundBuild("edit");
-        List<String> requests = queue.getView().getLedger().getJobRuns().stream()
+        List<String> requests = queue.getView().getLedger().getRuns().stream()
+                .filter(Run::hasJob)
                 .map(run -> queue.machine.createBuildRequest(run).toString())
                 .toList();
 
@@ -196,7 +282,7 @@ class JobFileTest {
         submitJobs(JOBS);
         queue.submitChange("after", "z/file", "defect");
         queue.runBuilds("edit");
-        for (int count = 0; count < VerdictRules.MAX_MATCHING_FAILURES; count++) {
+        for (int count = 0; count < Failures.MAX_MATCHING_FAILURES; count++) {
             queue.runBuilds("after");
         }
 

@@ -2,42 +2,50 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.mergeq.config.Labels;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.SandboxConfig;
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.Transition;
+import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.mainline.MainlineView;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.InMemoryChangeHistory;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.QueueSettings;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.MainlineView;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.Run;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitChange;
-import io.mergeq.git.LegacyRestorer;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.landing.FenceOwner;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
+import io.mergeq.git.landing.RemoteRefs;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.testing.TestRemote;
 import io.mergeq.planner.attribution.FailureAttribution;
@@ -72,9 +80,10 @@ final class LandingFixture implements LandingQueue {
 
     static final Instant LANDER_START_TIME = Instant.ofEpochSecond(1_800_000_000);
 
-    private static final SessionId SESSION = new SessionId("session");
+    static final SessionId SESSION = new SessionId("session");
 
     final TestRemote remote;
+    final List<LandingIntent> intents = new ArrayList<>();
     InMemoryChangeHistory history = new InMemoryChangeHistory();
     QueueStateMachine machine;
 
@@ -91,6 +100,8 @@ final class LandingFixture implements LandingQueue {
 
     Optional<Instant> latestLandingTime = Optional.empty();
 
+    RunExecutor executor = run -> runBuild(machine.createBuildRequest(run));
+
     private final Path directory;
     private FailureAttribution attribution;
     private Duration landerClockOffset = Duration.ZERO;
@@ -100,6 +111,7 @@ final class LandingFixture implements LandingQueue {
     private final Map<BuildId, String> builtCommits = new HashMap<>();
     private Path leaderMirrorDirectory;
     private Lander lander;
+    private FenceGuard guard;
     private Runnable actionBeforeNextCommand = () -> {};
 
     LandingFixture(Path directory) throws IOException {
@@ -119,15 +131,40 @@ final class LandingFixture implements LandingQueue {
         runLander();
     }
 
+    interface RunExecutor {
+        BuildReport executeRun(Run run) throws IOException;
+    }
+
     /** The state of the queue at one time. */
     interface Backup {
-        /** Restores the state, with a leader that has an empty mirror, and runs the lander. */
+        /** Restores the state, with a leader that has an empty mirror, confirms every change, and runs the lander. */
         default void restoreQueue() throws IOException {
             restoreState().runLander();
         }
 
         /** Like {@link #restoreQueue}, without a step of the lander. */
-        LandingFixture restoreState() throws IOException;
+        default LandingFixture restoreState() throws IOException {
+            LandingFixture queue = restoreUnconfirmedState();
+            queue.applyCommand(new Control.ConfirmChanges(
+                    queue.getView().getPendingAndHeldChanges().stream()
+                            .map(PendingChange::getId)
+                            .toList(),
+                    "admin"));
+            return queue;
+        }
+
+        /** Like {@link #restoreState}, but nobody confirms the changes. */
+        default LandingFixture restoreUnconfirmedState() throws IOException {
+            LandingFixture queue = revertDisks();
+            queue.applyCommand(
+                    new Command.StartEpoch(queue.getView().getCluster().getEpoch() + 1, 0, null));
+            queue.applyCommand(new Command.CloseSession(SessionId.PREVIOUS_EPOCH));
+            queue.applyCommand(new Control.RequireConfirmation("restore"));
+            return queue;
+        }
+
+        /** Continues from the state without a new epoch, as a cluster does whose disks are old copies. */
+        LandingFixture revertDisks() throws IOException;
     }
 
     Backup createBackup() {
@@ -140,8 +177,6 @@ final class LandingFixture implements LandingQueue {
             history = copy;
             machine = QueueStateMachine.restoreSnapshot(snapshot, copy);
             attribution = new FailureAttribution(machine.getView());
-            applyCommand(new Command.StartEpoch(getView().getControls().epoch() + 1, 0, null));
-            applyCommand(new Command.CloseSession(SessionId.PREVIOUS_EPOCH));
             replaceLeader();
             return this;
         };
@@ -161,6 +196,24 @@ final class LandingFixture implements LandingQueue {
         startLeader(Mirror.open(leaderMirrorDirectory, remote.getUrl()));
     }
 
+    FenceGuard getGuard() {
+        return guard;
+    }
+
+    /** Takes the fence as another cluster would. */
+    void claimFence(FenceOwner owner) throws IOException {
+        Mirror mirror = openMirror();
+        owner.claimFence(
+                mirror, options, RemoteRefs.readRefs(mirror, options.fenceRef()), LANDER_START_TIME.getEpochSecond());
+    }
+
+    void landChange(String id) throws IOException {
+        submitChange(id, "x/" + id, id);
+        runBuilds(id);
+        runLander();
+        assertThat(getVerdict(id)).isInstanceOf(Verdict.Landed.class);
+    }
+
     Path getLeaderMirrorDirectory() {
         return leaderMirrorDirectory;
     }
@@ -177,6 +230,7 @@ final class LandingFixture implements LandingQueue {
         TargetAnalyzer analyzer = createAnalyzer(mirror);
         // Every step finds the poll interval elapsed.
         AtomicLong timeS = new AtomicLong(LANDER_START_TIME.getEpochSecond());
+        guard = new FenceGuard(this, mirror, options, "own");
         lander = new Lander(
                 this,
                 repositoryDecorator.apply(new GitLandingRepository(
@@ -184,7 +238,7 @@ final class LandingFixture implements LandingQueue {
                 () -> Instant.ofEpochSecond(timeS.incrementAndGet()).plus(landerClockOffset),
                 options.minPushInterval(),
                 check,
-                new FenceGuard(this, mirror, options, "own"),
+                guard,
                 () -> UUID.randomUUID().toString());
     }
 
@@ -215,6 +269,17 @@ final class LandingFixture implements LandingQueue {
                 .isNull();
     }
 
+    /** Funds a group of {@code ids} on all its dependencies, and runs builds until none holds a slot. */
+    BuildId runGroup(String... ids) throws IOException {
+        applyCommand(new Control.SetQueue(QueueName.DEFAULT, QueueSettings.INITIAL.withMaxGroupSize(32), "admin"));
+        assertThat(applyCommand(new Command.FundGroup(
+                        Stream.of(ids).map(ChangeId::new).toList(), BuildKind.SPECULATIVE, List.of(), List.of())))
+                .isNull();
+        BuildId group = Iterables.getLast(getChange(ids[0]).getGroups()).getId();
+        runChargedBuilds();
+        return group;
+    }
+
     /** Funds a build of each of {@code ids} on all its dependencies, and runs builds until none holds a slot. */
     void runBuilds(String... ids) throws IOException {
         Stream.of(ids).forEach(this::fundBuild);
@@ -227,12 +292,10 @@ final class LandingFixture implements LandingQueue {
 
     private void runChargedBuilds() throws IOException {
         while (getView().getLedger().countChargedSlots() > 0) {
-            Build build = getView().getLedger().getSessionBuilds(SESSION).get(0);
-            boolean running = build.getRecord().state() == BuildState.RUNNING;
+            Run run = getView().getLedger().getCluster().getSessionRuns(SESSION).get(0);
+            boolean running = run.getRecord().state() == BuildState.RUNNING;
             applyCommand(new Command.FinishBuild(
-                    build.getId(),
-                    SESSION,
-                    running ? runBuild(machine.createBuildRequest(build)) : BuildReport.of(BuildResult.CANCELLED)));
+                    run.getId(), SESSION, running ? executor.executeRun(run) : BuildReport.of(BuildResult.CANCELLED)));
         }
     }
 
@@ -250,6 +313,12 @@ final class LandingFixture implements LandingQueue {
 
     void advanceLanderClock(Duration duration) {
         landerClockOffset = landerClockOffset.plus(duration);
+    }
+
+    @Override
+    public Stream<FinalChange> streamLandedChanges() {
+        return Lists.reverse(List.copyOf(history.getChanges())).stream()
+                .filter(change -> change.outcome().isLanded());
     }
 
     @Override
@@ -275,18 +344,36 @@ final class LandingFixture implements LandingQueue {
     /** Returns the reason for rejecting {@code command}, or null. */
     Rejection.Reason applyCommand(Command command) {
         Transition transition = machine.applyCommand(nowMs, command);
+        if (command instanceof MainlineCommand.BeginLanding begin && transition.rejection() == null) {
+            intents.add(begin.intent());
+        }
         attribution.observeTransition(transition);
         attribution.planRound(nowMs).stream().findFirst().ifPresent(this::applyCommand);
         Rejection rejection = transition.rejection();
         return rejection == null ? null : rejection.reason();
     }
 
+    /** Applies {@code command}, which must succeed, and lets the leader propose nothing. */
+    void executeWithoutLeader(Command command) {
+        Transition transition = machine.applyCommand(nowMs, command);
+        assertThat(transition.rejection()).isNull();
+        attribution.observeTransition(transition);
+    }
+
     Rejection.Reason cancelChange(String id) {
         return applyCommand(new Command.CancelChange(new ChangeId(id), "ada", false));
     }
 
-    /** Holds change {@code id} and its stack descendants, and releases them to the end of the queue with their targets. */
+    /**
+     * Holds change {@code id} and its stack descendants, and releases them with their targets. They move to the end of the queue, as a
+     * suspect does, unless the change is urgent.
+     */
     void holdAndRelease(String id) {
+        if (applyCommand(new Command.HoldSuspect(new ChangeId(id))) == null) {
+            applyCommand(new AttributionCommand.RetryHeldChange(new ChangeId(id)));
+            assertThat(getChange(id).getHoldReason()).isNull();
+            return;
+        }
         String commit = getMainline().getCommit();
         for (List<ChangeId> heldIds : List.of(List.of(new ChangeId(id)), List.<ChangeId>of())) {
             MainlineUpdate update = new MainlineUpdate(commit, commit, false, List.of(), false, List.of(), heldIds);
@@ -347,7 +434,7 @@ final class LandingFixture implements LandingQueue {
 
     @Override
     public <T> T readState(LandingQueue.Reader<T> reader) {
-        return reader.readState(getView(), machine::findSubmission);
+        return reader.readState(getView(), machine.getSubmissions(QueueName.DEFAULT)::findSubmission);
     }
 
     @Override
@@ -380,6 +467,6 @@ final class LandingFixture implements LandingQueue {
                 workerMirror.getGit().runUnchecked("", arguments).exitStatus() == 0
                         ? BuildResult.FAILED
                         : BuildResult.PASSED);
-        return hasOldWorker ? new BuildReport(report.result(), List.of(), LegacyRestorer.RESTORATION_MESSAGE) : report;
+        return hasOldWorker ? new BuildReport(report.result(), List.of(), MemberSelector.RESTORATION_MESSAGE) : report;
     }
 }

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.Git;
 import io.mergeq.git.Mirror;
@@ -53,6 +53,38 @@ class LandingIntentTest {
         assertThat(Path.of(queue.remote.getUrl(), "pushes")).hasContent("push");
         assertThat(((Verdict.Landed) queue.getVerdict("b")).commit()).isEqualTo(queue.remote.resolveRevision("main~1"));
         assertThat(queue.getMainline().isVerified()).isTrue();
+    }
+
+    @Test
+    void readsRemoteOnceBeforeIntent() throws IOException {
+        queue.runLander();
+        queue.submitChange("c", "y/c", "c");
+        queue.runBuilds("c");
+        Mirror mirror = Mirror.open(queue.getLeaderMirrorDirectory(), queue.remote.getUrl());
+        mirror.fetchCommits(List.of(queue.remote.resolveRevision("c")));
+        Path log = Path.of(queue.remote.getUrl(), "reads");
+        mirror.getGit().runCommand("config", "remote.mergeq.uploadPack", "echo read >> " + log + "; git upload-pack");
+
+        beginLanding();
+
+        assertThat(log).hasContent("read");
+    }
+
+    @Test
+    void abandonsIntentAfterSwitchOfDefaultBranch() throws IOException {
+        LandingState state = beginLanding();
+        queue.remote.getRemoteGit().runCommand("branch", "release", "main");
+        queue.remote.getRemoteGit().runCommand("symbolic-ref", "HEAD", "refs/heads/release");
+
+        queue.runStep();
+
+        assertThat(queue.getMainline().getIntent()).isNull();
+        assertThat(List.of(queue.remote.resolveRevision("main"), queue.remote.resolveRevision("release")))
+                .containsOnly(state.commit());
+        queue.runLander();
+        assertThat(queue.remote.resolveRevision("main")).isEqualTo(state.commit());
+        assertThat(((Verdict.Landed) queue.getVerdict("b")).commit())
+                .isEqualTo(queue.remote.resolveRevision("release"));
     }
 
     @Test

@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.command.MainlineCommand;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.Git;
 import io.mergeq.git.landing.LandingOptions;
@@ -100,6 +101,22 @@ class LandingOptionsTest {
         queue.assertLanded("a", "b", "c");
         assertThat(remoteGit.runCommand("rev-list", "--count", FENCE_BRANCH).getFirstLine())
                 .isEqualTo("2");
+    }
+
+    @Test
+    void waitsForMinimumIntervalAfterAPushOfTheFenceAlone() throws IOException {
+        setOptions(new LandingOptions(CommitOptions.DEFAULT, Duration.ofHours(1), FENCE_BRANCH));
+        queue.submitChange("a", "x/a", "a");
+        queue.executeCommand(new MainlineCommand.RequestFence());
+        queue.runLander();
+        queue.runBuilds("a");
+
+        queue.runLander();
+        queue.assertLanded();
+
+        queue.advanceLanderClock(Duration.ofHours(1));
+        queue.runLander();
+        queue.assertLanded("a");
     }
 
     @Test

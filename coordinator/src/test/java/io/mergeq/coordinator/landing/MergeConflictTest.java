@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -53,8 +53,10 @@ class MergeConflictTest {
         queue.submitChange("failing", "y/file", "defect");
         queue.submitChange("dependent", "y/file", "other");
         queue.runBuilds("failing", "dependent");
-        assertThat(queue.applyCommand(new Command.FailChange(new ChangeId("failing"), null)))
-                .isEqualTo(Rejection.Reason.INSUFFICIENT_EVIDENCE);
+        queue.applyCommand(new Command.FailChange(new ChangeId("failing"), null));
+
+        assertThat(queue.getView().findPendingChange(new ChangeId("failing")))
+                .matches(change -> !change.isFailureDeferred(), "is pending without a deferred failure");
     }
 
     @Test

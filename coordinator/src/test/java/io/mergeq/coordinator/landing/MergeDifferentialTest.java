@@ -3,12 +3,12 @@ package io.mergeq.coordinator.landing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Control;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Verdict;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.VerdictRules;
 import io.mergeq.git.Git;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;

@@ -1,27 +1,36 @@
 package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.CommitOptions;
+import io.mergeq.git.Git;
+import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.LandingOptions;
+import io.mergeq.git.submission.InvalidBranchException;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Edits a history as authors and operators do, and lands branches of it with the production code. */
 final class OwnDiffFixture {
+    private static final Pattern REPAIR_COMMAND = Pattern.compile("`(git (?!show)[^`]*)`");
+
     final LandingFixture queue;
     final TestRemote remote;
     BranchFixture branches;
@@ -66,6 +75,57 @@ final class OwnDiffFixture {
         arguments.addAll(List.of(options));
         remote.getCloneGit().runUnchecked("", arguments).requireSuccess();
         return remote.commitAndPush(branch, "Merge " + other);
+    }
+
+    /** Returns the message with which the queue refuses {@code branch}. */
+    String submitRefusedBranch(String branch) {
+        return assertThrows(InvalidBranchException.class, () -> branches.submitBranch(branch))
+                .getMessage();
+    }
+
+    /** Returns the commands that {@code message} gives to repair a branch. */
+    static List<String> listRepairCommands(String message) {
+        return REPAIR_COMMAND
+                .matcher(message)
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+    }
+
+    /** Runs {@code command} in a shell on a checkout of {@code branch}, and pushes the result to it. Returns false after a conflict. */
+    boolean tryRepairBranch(String branch, String command) throws IOException {
+        Git git = remote.getCloneGit();
+        git.runCommand("fetch", remote.getUrl(), "main", branch);
+        git.runCommand("checkout", "--force", "-B", "repaired", remote.resolveRevision(branch));
+        // Within the second of the original commit, a rebase onto the same parent would create that commit again.
+        GitResult result = git.withVariable(
+                        "GIT_COMMITTER_DATE", "@" + (Instant.now().getEpochSecond() + 1) + " +0000")
+                .withVariable("FILTER_BRANCH_SQUELCH_WARNING", "1")
+                .runUnchecked("", List.of("-c", "alias.repair=!" + command, "repair"));
+        if (result.exitStatus() == 0) {
+            git.runCommand("push", remote.getUrl(), "+HEAD:refs/heads/" + branch);
+        } else {
+            assertThat(result.output())
+                    .as(command + ": " + result.errorOutput())
+                    .contains("CONFLICT");
+            git.runUnchecked("", List.of(command.contains(" rebase ") ? "rebase" : "cherry-pick", "--quit"));
+        }
+        git.runCommand("checkout", "--force", "--detach", remote.resolveRevision(branch));
+        return result.exitStatus() == 0;
+    }
+
+    /** Repairs a copy of {@code branch} with the command at {@code index} of {@code message}, lands it, and returns its edits. */
+    Map<String, String> landRepairedBranch(String branch, String message, int index) throws IOException {
+        String copy = branch + "-repaired";
+        remote.getRemoteGit().runCommand("branch", copy, branch);
+        assertThat(tryRepairBranch(copy, listRepairCommands(message).get(index)))
+                .as(message)
+                .isTrue();
+        return landBranch(copy);
+    }
+
+    String getFailureMessage(String id) {
+        return ((Verdict.Failed) queue.getVerdict(id)).message();
     }
 
     void moveMainline(String commit) throws IOException {
@@ -118,7 +178,10 @@ final class OwnDiffFixture {
         String commit = new ChangeApplier(mirror)
                 .applyChanges(
                         tip,
-                        List.of(queue.machine.findSubmission(new ChangeId(id)).toTreeChange()),
+                        List.of(queue.machine
+                                .getSubmissions(QueueName.DEFAULT)
+                                .findSubmission(new ChangeId(id))
+                                .toTreeChange()),
                         0)
                 .tip();
         String text = mirror.getGit().runCommand("cat-file", "commit", commit).output();

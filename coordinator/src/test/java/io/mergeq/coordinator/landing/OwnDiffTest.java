@@ -4,12 +4,12 @@ import static io.mergeq.coordinator.landing.OwnDiffFixture.createText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Payload;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.QueueName;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitChange;
-import io.mergeq.git.submission.InvalidBranchException;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -66,6 +66,11 @@ class OwnDiffTest {
         history.resolveChange("child");
 
         queue.assertFailed("child", FailureReason.MERGE_CONFLICT, "lines of other changes to x/log");
+        String command = OwnDiffFixture.listRepairCommands(history.getFailureMessage("child"))
+                .get(0);
+        assertThat(history.tryRepairBranch("child", command))
+                .as("the author resolves the conflict")
+                .isFalse();
     }
 
     @Test
@@ -124,7 +129,10 @@ class OwnDiffTest {
         pushStackWithMergedMainline("off", "on");
         history.branches.submitBranch("top");
 
-        Payload payload = queue.machine.findSubmission(new ChangeId("top")).payload();
+        Payload payload = queue.machine
+                .getSubmissions(QueueName.DEFAULT)
+                .findSubmission(new ChangeId("top"))
+                .payload();
 
         assertThat(GitChange.removeAnalysis(payload).type()).isEqualTo("git/3");
         assertThat(GitChange.fromPayload(GitChange.removeAnalysis(payload))).isEqualTo(GitChange.fromPayload(payload));
@@ -136,9 +144,10 @@ class OwnDiffTest {
         history.pushCommit("child", "parent", Map.of("x/debug", "", "y/child", "1"));
         String merge = history.pushMerge("child", "child", "main");
 
-        assertThatThrownBy(() -> history.branches.submitBranch("child"))
-                .isInstanceOf(InvalidBranchException.class)
-                .hasMessageContainingAll(merge, "x/debug", "rebase");
+        String message = history.submitRefusedBranch("child");
+
+        assertThat(message).contains(merge, "x/debug");
+        assertThat(history.landRepairedBranch("child", message, 0)).isEqualTo(Map.of("x/debug", "", "y/child", "1"));
     }
 
     @Test
@@ -183,11 +192,12 @@ class OwnDiffTest {
         }
         history.landNewBranch("edit", "main", deletesFile ? Map.of("x/unsafe", "") : Map.of("y/other", "1"));
         history.pushCommit("upstream", "upstream", Map.of("x/new", "3"));
-        String merge = history.pushMerge("update", "main", "upstream", "--allow-unrelated-histories");
+        history.pushMerge("update", "main", "upstream", "--allow-unrelated-histories");
 
         if (deletesFile) {
-            assertThatThrownBy(() -> history.branches.submitBranch("update"))
-                    .hasMessageContainingAll(merge, "x/unsafe");
+            String message = history.submitRefusedBranch("update");
+            assertThat(message).contains(remote.resolveRevision("main^"), "x/unsafe");
+            assertThat(history.landRepairedBranch("update", message, 1)).isEqualTo(Map.of("x/new", "3"));
         } else {
             assertThat(history.landBranch("update")).isEqualTo(Map.of("x/new", "3"));
             assertThat(history.remote

@@ -8,11 +8,13 @@ import io.mergeq.coordinator.landing.ModelRepository.Commit;
 import io.mergeq.coordinator.landing.ModelRepository.Edit;
 import io.mergeq.coordinator.landing.ModelRepository.Element;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Traces each value that a landing writes to the commit that assigned it. Unlike {@link ContentOracle}, it shares no rule with the
@@ -59,7 +61,12 @@ final class ProvenanceOracle {
                         .anyMatch(commit -> assignsValue(commit, key, edit.newValue()));
             }
         });
-        for (Commit commit : allowedCommits) {
+        checkRequiredEdits(state, head, tip, allowedCommits, allowedCommits);
+    }
+
+    private void checkRequiredEdits(
+            Map<Element, String> state, Commit head, Commit tip, List<Commit> commits, List<Commit> allowedCommits) {
+        for (Commit commit : commits) {
             repository.getEdits(commit).forEach((key, edit) -> {
                 if (mustLand(commit, head, tip)
                         && Objects.equals(tip.state().get(key), edit.oldValue())
@@ -71,6 +78,78 @@ final class ProvenanceOracle {
                 }
             });
         }
+    }
+
+    /**
+     * Returns the values that {@code head} has from a commit that has landed, and whose keys have their earlier values again on
+     * {@code tip}.
+     */
+    Map<Element, Edit> findUndoneEdits(Commit head, Commit tip) {
+        Map<Element, Edit> edits = new HashMap<>();
+        for (Commit commit : repository.sortCommits(head.ancestors())) {
+            listLandings(commit).stream()
+                    .filter(landing -> isVisible(landing, tip) && !isVisible(landing, head))
+                    .filter(landing -> !repository
+                            .getCommit(landing.commit().parents().get(0))
+                            .ancestors()
+                            .contains(commit.id()))
+                    .forEach(landing -> landing.edits().forEach((key, edit) -> {
+                        if (edit.equals(repository.getEdits(commit).get(key))
+                                && Objects.equals(head.state().get(key), edit.newValue())
+                                && Objects.equals(tip.state().get(key), edit.oldValue())
+                                && isSeparateHunk(key, landing, head, tip)) {
+                            edits.put(key, edit);
+                        }
+                    }));
+        }
+        return edits;
+    }
+
+    /** Returns whether an edit that {@code head} shares with a landing was undone at any time up to {@code tip}, or never arrived. */
+    boolean hasEverLostEdit(Commit head, Commit tip) {
+        return repository.sortCommits(head.ancestors()).stream()
+                .flatMap(commit -> listLandings(commit).stream()
+                        .filter(landing -> isVisible(landing, tip))
+                        .flatMap(landing -> Stream.of(landing.edits(), repository.getEdits(commit))
+                                .flatMap(edits -> edits.entrySet().stream())
+                                .filter(entry -> !Objects.equals(
+                                        head.state().get(entry.getKey()),
+                                        entry.getValue().oldValue()))
+                                .filter(entry -> repository.sortCommits(tip.ancestors()).stream()
+                                        .anyMatch(later -> isVisible(landing, later)
+                                                && Objects.equals(
+                                                        later.state().get(entry.getKey()),
+                                                        entry.getValue().oldValue())))))
+                .findAny()
+                .isPresent();
+    }
+
+    /** A function is part of a larger hunk if its file is added or deleted, or if a neighbour is inserted or removed with it. */
+    private static boolean isSeparateHunk(Element key, Landing landing, Commit head, Commit tip) {
+        Element pathKey = new Element(key.file(), ModelRepository.PATH_INDEX);
+        return key.equals(pathKey)
+                || (head.state().containsKey(pathKey)
+                        && tip.state().containsKey(pathKey)
+                        && landing.edits().entrySet().stream()
+                                .filter(entry -> !entry.getKey().equals(key)
+                                        && entry.getKey().file().equals(key.file()))
+                                .map(Map.Entry::getValue)
+                                .allMatch(edit -> edit.oldValue() != null && edit.newValue() != null));
+    }
+
+    /** Asserts that {@code state} has each edit of {@code head} that no landing or push has had, if {@code tip} has its old value. */
+    void checkNewEdits(Map<Element, String> state, Commit head, Commit tip) {
+        List<Commit> commits = repository.sortCommits(Sets.difference(head.ancestors(), tip.ancestors()));
+        checkRequiredEdits(
+                state,
+                head,
+                tip,
+                commits.stream()
+                        .filter(commit -> listLandings(commit).isEmpty()
+                                && landings.stream()
+                                        .noneMatch(landing -> landing.commit().equals(commit)))
+                        .toList(),
+                commits);
     }
 
     private boolean mayLand(Commit commit, Commit head, Commit mainline, Commit tip) {

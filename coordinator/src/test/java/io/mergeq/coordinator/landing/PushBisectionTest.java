@@ -2,10 +2,10 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.Submission;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -39,12 +39,13 @@ class PushBisectionTest {
     }
 
     private List<String> selectChanges(String... landableIds) {
-        List<Submission> changes = createIds(landableIds).stream()
+        List<LandingUnit> changes = createIds(landableIds).stream()
                 .map(id -> new ChangeSpec(id, "author", "", List.of(id.value().substring(0, 1)), 1, null))
                 .map(spec -> new Submission(spec, new Payload("test", "", List.of()), "author", ""))
+                .map(LandingUnit::of)
                 .toList();
         return bisection.selectChanges(changes).stream()
-                .map(change -> change.spec().id().value())
+                .map(change -> change.getId().value())
                 .toList();
     }
 

@@ -2,23 +2,26 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.mergeq.coordinator.landing.ModelRepository.Commit;
 import io.mergeq.coordinator.landing.ModelRepository.Edit;
 import io.mergeq.coordinator.landing.ModelRepository.Element;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.GitResult;
 import io.mergeq.git.submission.InvalidBranchException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -32,8 +35,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs stacks, renames, union merges, merges of the mainline, reverts, force-pushes and restores through submission, builds and
- * landing, and compares each result with a {@link ContentOracle} and a {@link ProvenanceOracle}.
+ * Runs stacks, renames, union merges, merges of the mainline, exact and inexact reverts, force-pushes and restores through submission, builds and
+ * landing, and compares each result with a {@link ContentOracle} and a {@link ProvenanceOracle}. It also runs the commands that refusals name.
  */
 class RandomHistoryTest {
     private static final int ACTION_COUNT = 70;
@@ -62,6 +65,10 @@ class RandomHistoryTest {
         UNION_EDIT,
         MERGE_OF_MAINLINE,
         REVERT,
+        PARTIAL_REVERT,
+        MIXED_REVERT,
+        REVERT_OF_TWO,
+        REPAIR,
         PARTIAL_REAPPLICATION,
         FORCE_PUSH,
         RESTORE
@@ -84,7 +91,7 @@ class RandomHistoryTest {
     }
 
     static IntStream listSeeds() {
-        return IntStream.rangeClosed(1, Integer.getInteger("mergeq.historySeeds", 4));
+        return IntStream.rangeClosed(1, Integer.getInteger("mergeq.historySeeds", 6));
     }
 
     @ParameterizedTest
@@ -101,8 +108,16 @@ class RandomHistoryTest {
 
         // Git itself can duplicate a key, after which the tree has no model.
         for (int count = 0; count < ACTION_COUNT && !tip.hasDuplicates(); count++) {
-            int choice = random.nextInt(100);
-            if (choice < 32) {
+            int choice = random.nextInt(122);
+            if (choice >= 118) {
+                submitStack();
+            } else if (choice >= 112) {
+                resolveFirstChange();
+                mergeBranch();
+                resolveFirstChange();
+            } else if (choice >= 100) {
+                revertInexactly();
+            } else if (choice < 32) {
                 addHead(createEdit(random.nextInt(10) < 7 ? chooseHead() : tip));
             } else if (choice < 60) {
                 resolveFirstChange();
@@ -123,7 +138,10 @@ class RandomHistoryTest {
             }
         }
 
-        assertThat(queue.remote.listLandedChangeIds()).isNotEmpty().doesNotHaveDuplicates();
+        // A merged cherry-pick of a landing repeats its trailers.
+        assertThat(queue.remote.listLandedChangeIds("--first-parent"))
+                .isNotEmpty()
+                .doesNotHaveDuplicates();
     }
 
     private void addFile(Map<Element, String> state) {
@@ -136,6 +154,11 @@ class RandomHistoryTest {
 
     private Commit createEdit(Commit parent) throws IOException {
         Map<Element, String> state = new TreeMap<>(parent.state());
+        editState(state, repository.getEdits(parent));
+        return repository.writeCommit(List.of(parent.id()), parent.id(), state, "Edit");
+    }
+
+    private void editState(Map<Element, String> state, Map<Element, Edit> previousEdits) {
         for (int count = random.nextInt(3) / 2; count >= 0; count--) {
             List<Element> pathKeys = state.keySet().stream()
                     .filter(key -> key.index() == ModelRepository.PATH_INDEX)
@@ -150,14 +173,13 @@ class RandomHistoryTest {
                 case 1 -> state.put(pathKey, "path" + serial++);
                 case 2 -> state.keySet().removeIf(key -> key.file().equals(pathKey.file()));
                 case 3, 4 -> state.put(new Element(ModelRepository.LOG, serial++), "present");
-                case 5, 6 -> undoEdits(state, repository.getEdits(parent));
+                case 5, 6 -> undoEdits(state, previousEdits);
                 default ->
                     state.put(
                             new Element(pathKey.file(), random.nextInt(ModelRepository.FUNCTION_COUNT)),
                             "v" + serial++);
             }
         }
-        return repository.writeCommit(List.of(parent.id()), parent.id(), state, "Edit");
     }
 
     /** Returns whether {@code edits} could be undone. A union merge keeps removed lines, so the log only grows. */
@@ -184,6 +206,14 @@ class RandomHistoryTest {
     private void addHead(Commit head) throws IOException {
         heads.add(head);
         if (random.nextInt(100) < 60) {
+            submitHead(head);
+        }
+    }
+
+    private void submitStack() throws IOException {
+        Commit parent = createEdit(tip);
+        for (Commit head : List.of(parent, createEdit(parent))) {
+            heads.add(head);
             submitHead(head);
         }
     }
@@ -222,6 +252,42 @@ class RandomHistoryTest {
                 events.add(Event.REVERT);
             }
         }
+    }
+
+    /** Undoes a part of a landing, two landings, or one together with another edit. Then it continues a branch of the first. */
+    private void revertInexactly() throws IOException {
+        List<ContentOracle.Step> steps = oracle.listSteps(tip.ancestors()).stream()
+                .filter(step -> !step.sources().isEmpty() && !step.edits().isEmpty())
+                .toList();
+        if (steps.isEmpty()) {
+            return;
+        }
+        int index = random.nextInt(Math.max(0, steps.size() - 3), steps.size());
+        ContentOracle.Step step = steps.get(index);
+        Map<Element, String> state = new TreeMap<>(tip.state());
+        Map<Element, Edit> edits = new TreeMap<>(step.edits());
+        Event event = Event.MIXED_REVERT;
+        if (edits.size() > 1 && random.nextBoolean()) {
+            edits.keySet().retainAll(Set.of(List.copyOf(edits.keySet()).get(random.nextInt(edits.size()))));
+            event = Event.PARTIAL_REVERT;
+        } else if (index + 1 < steps.size()
+                && undoEdits(state, steps.get(index + 1).edits())) {
+            event = Event.REVERT_OF_TWO;
+        }
+        if (!undoEdits(state, edits)) {
+            return;
+        }
+        if (event == Event.MIXED_REVERT) {
+            editState(state, Map.of());
+        }
+        Commit revert = repository.writeCommit(List.of(tip.id()), tip.id(), state, "Undo");
+        if (random.nextInt(10) < 3) {
+            submitHead(revert);
+        } else {
+            pushCommit(revert);
+        }
+        events.add(event);
+        addHead(createEdit(Iterables.getLast(repository.sortCommits(step.sources()))));
     }
 
     /** Pushes one of several edits that the mainline has lost, or else any edit. */
@@ -278,6 +344,71 @@ class RandomHistoryTest {
     }
 
     private void submitHead(Commit head) throws IOException {
+        Optional<String> refusal = trySubmitHead(head);
+        if (refusal.isPresent()) {
+            repairHead(head, refusal.get());
+        }
+    }
+
+    /** Runs one command of {@code message}, which refuses {@code head}, and submits the result. An author gives up on a conflict. */
+    private void repairHead(Commit head, String message) throws IOException {
+        if (message.contains("stacked on only one")) {
+            return;
+        }
+        List<String> commands = OwnDiffFixture.listRepairCommands(message);
+        assertThat(commands).as(message).isNotEmpty();
+        boolean isAboutLostEdits = message.contains("that the mainline has reverted");
+        assertThat(!isAboutLostEdits || provenance.hasEverLostEdit(head, tip))
+                .as(message)
+                .isTrue();
+        int index = random.nextInt(commands.size());
+        String branch = "repair" + serial++;
+        queue.remote.getRemoteGit().runCommand("branch", branch, head.id());
+        // Equal times give equal commit ids in each run.
+        if (!history.tryRepairBranch(
+                branch,
+                "export GIT_COMMITTER_DATE=@" + (1_900_000_000 + serial) + "' +0000'; " + commands.get(index))) {
+            return;
+        }
+        Commit repaired = repository.readCommit(queue.remote.resolveRevision(branch));
+        if (repository.sortCommits(repaired.ancestors()).stream().anyMatch(Commit::hasDuplicates)) {
+            return;
+        }
+        if (!commands.get(index).startsWith("git reset --soft")) {
+            provenance.checkNewEdits(repaired.state(), head, tip);
+        }
+        if (isAboutLostEdits && index == 0) {
+            assertHasEdits(repaired.state(), provenance.findUndoneEdits(head, tip), message);
+        }
+        abandonCommits(Sets.difference(head.ancestors(), repaired.ancestors()));
+        heads.add(repaired);
+        assertThat(trySubmitHead(repaired).filter(text -> !text.contains("stacked on only one")))
+                .as(message)
+                .isEmpty();
+        events.add(Event.REPAIR);
+    }
+
+    /** Ends the work on those of {@code copiedCommits} that have not landed. As in git, an edit and its copy can both apply. */
+    private void abandonCommits(Set<String> copiedCommits) {
+        Set<String> commits = new HashSet<>(copiedCommits);
+        oracle.listSteps(tip.ancestors()).forEach(step -> commits.removeAll(step.sources()));
+        heads.removeIf(head -> !Collections.disjoint(head.ancestors(), commits));
+        changes.forEach((id, change) -> {
+            if (queue.getChange(id) != null
+                    && !Collections.disjoint(change.head().ancestors(), commits)) {
+                queue.cancelChange(id);
+            }
+        });
+    }
+
+    private static void assertHasEdits(Map<Element, String> state, Map<Element, Edit> edits, String description) {
+        edits.forEach((key, edit) -> assertThat(state.get(key))
+                .as("inherited %s of %s: %s", edit, key, description)
+                .isEqualTo(edit.newValue()));
+    }
+
+    /** Returns the message of a refusal. */
+    private Optional<String> trySubmitHead(Commit head) throws IOException {
         Set<String> pendingCommits = queue.getView().getPendingAndHeldChanges().stream()
                 .flatMap(change -> changes.get(change.getId().value()).ownCommits().stream())
                 .collect(Collectors.toSet());
@@ -290,14 +421,16 @@ class RandomHistoryTest {
             assertThat(repository.sortCommits(Sets.difference(head.ancestors(), tip.ancestors())))
                     .as(e.getMessage())
                     .anyMatch(commit -> commit.parents().size() > 1
-                            || e.getMessage().matches(".*(revert|force-push|stacked on only one).*"));
-            return;
+                            || e.getMessage()
+                                    .matches(".*(revert|force-push|without their edits|stacked on only one).*"));
+            return Optional.of(e.getMessage());
         }
         changes.put(id, new Submitted(head, ownCommits, tip));
         if (queue.getChange(id) == null
                 && queue.history.findChange(new ChangeId(id)).outcome().spec().parent() == null) {
             checkFailure(id);
         }
+        return Optional.empty();
     }
 
     private void resolveFirstChange() throws IOException {
@@ -321,10 +454,15 @@ class RandomHistoryTest {
         }
         if (!(queue.getVerdict(id) instanceof Verdict.Landed landed)) {
             checkFailure(id);
+            if (!OwnDiffFixture.listRepairCommands(history.getFailureMessage(id))
+                    .isEmpty()) {
+                repairHead(changes.get(id).head(), history.getFailureMessage(id));
+            }
             return;
         }
         Submitted change = changes.get(id);
         Commit landing = repository.readCommit(landed.commit());
+        assertHasEdits(landing.state(), provenance.findUndoneEdits(change.head(), tip), id);
         provenance.checkResult(landing.state(), change.head(), change.mainline(), tip);
         oracle.checkLanding(landing, change.head(), change.ownCommits());
         oracle.checkLanding(landing, change.head(), findUnlandedCommits(change));

@@ -2,7 +2,7 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.model.FailureReason;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.testing.GitHttpServer;
 import java.io.IOException;

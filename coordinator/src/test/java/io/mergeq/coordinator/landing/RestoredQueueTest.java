@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.Git;
 import io.mergeq.git.submission.CommitPins;
 import io.mergeq.git.testing.TestRemote;
@@ -59,7 +60,7 @@ class RestoredQueueTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void failsOnlyChangeWhoseCommitWasPruned(boolean hasPassed) throws IOException {
+    void confirmedChangeWhoseCommitWasPrunedWaitsAndBlocksNoOther(boolean hasPassed) throws IOException {
         history.branches.submitNewBranch("cancelled", "main", FEATURE);
         if (hasPassed) {
             queue.runBuilds("cancelled");
@@ -69,8 +70,9 @@ class RestoredQueueTest {
 
         backup.restoreQueue();
 
-        queue.assertFailed("cancelled", FailureReason.MERGE_CONFLICT, "no longer has commit");
         history.landNewBranch("later", "main", CHILD);
+        assertThat(queue.getView().findUndecidedChange(new ChangeId("cancelled")))
+                .isNotNull();
     }
 
     @ParameterizedTest
@@ -117,6 +119,10 @@ class RestoredQueueTest {
         queue.assertFailed("again", FailureReason.EMPTY_DIFF, "as change enable, and the queue has no record");
         assertThatThrownBy(() -> history.branches.submitNewBranch("child", "enable", CHILD))
                 .hasMessageContaining("contains the reverted commit");
+        assertThat(history.landRepairedBranch("child", history.submitRefusedBranch("child"), 1))
+                .isEqualTo(CHILD);
+        assertThat(history.landRepairedBranch("again", history.getFailureMessage("again"), 0))
+                .isNotEmpty();
     }
 
     @ParameterizedTest
@@ -147,6 +153,8 @@ class RestoredQueueTest {
 
         assertThatThrownBy(() -> history.branches.submitNewBranch("child", first, CHILD))
                 .hasMessageContainingAll(first, "no record of change parent");
+        assertThat(history.landRepairedBranch("child", history.submitRefusedBranch("child"), 0))
+                .containsAllEntriesOf(CHILD);
     }
 
     @Test
@@ -196,6 +204,8 @@ class RestoredQueueTest {
 
         assertThatThrownBy(() -> history.branches.submitBranch(branch))
                 .hasMessageContainingAll(leak, "of change leak, which a force-push removed", "x/feature");
+        assertThat(history.landRepairedBranch(branch, history.submitRefusedBranch(branch), 0))
+                .isEqualTo(branch.equals("child") ? CHILD : FEATURE);
     }
 
     @ParameterizedTest
@@ -217,27 +227,34 @@ class RestoredQueueTest {
                 .hasMessageContainingAll(leak, "of change leak, which a force-push removed");
     }
 
-    /** The second case is expected to fail: nothing tells which changes a pruned commit has held. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void failsRestoredChangeWhoseLandingWasRemovedWhileNoClusterRan(boolean isPruned) throws IOException {
+    @Test
+    void failsRestoredChangeWhoseLandingWasRemovedWhileNoClusterRan() throws IOException {
+        removeLandingAfterBackup().restoreQueue();
+
+        history.resolveChange("leak");
+
+        queue.assertFailed("leak", FailureReason.MERGE_CONFLICT, "which a force-push removed");
+    }
+
+    /** Nothing tells which changes a pruned commit has held. */
+    @Test
+    void holdsRestoredChangeWhoseRemovedLandingWasPruned() throws IOException {
+        LandingFixture.Backup backup = removeLandingAfterBackup();
+        remote.getRemoteGit().runCommand("gc", "--prune=now");
+
+        backup.restoreUnconfirmedState().runLander();
+
+        assertThat(queue.getChange("leak").getHoldReason()).isEqualTo(HoldReason.UNCONFIRMED);
+        assertThat(remote.listLandedChangeIds()).isEmpty();
+    }
+
+    private LandingFixture.Backup removeLandingAfterBackup() throws IOException {
         String oldTip = remote.resolveRevision("main");
         history.branches.submitNewBranch("leak", "main", FEATURE);
         LandingFixture.Backup backup = queue.createBackup();
         history.landBranch("leak");
         remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", oldTip);
-        if (isPruned) {
-            remote.getRemoteGit().runCommand("gc", "--prune=now");
-        }
-        backup.restoreQueue();
-
-        history.resolveChange("leak");
-
-        if (isPruned) {
-            assertThat(remote.listLandedChangeIds()).as("expected to fail").contains("leak");
-        } else {
-            queue.assertFailed("leak", FailureReason.MERGE_CONFLICT, "which a force-push removed");
-        }
+        return backup;
     }
 
     @ParameterizedTest

@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.mainline.HoldReason;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.Verdict;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.VerdictRules;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitChangeProto;
@@ -56,17 +56,12 @@ class RevertedContentTest {
         queue.assertFailed("child", FailureReason.PARENT_NOT_LANDED, "again");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"revert of the revert", "partial revert"})
-    void landsOnlyNewCommitsAfter(String event) throws IOException {
+    @Test
+    void landsOnlyNewCommitsAfterRevertOfRevert() throws IOException {
         Map<String, String> files = Map.of("x/a", "a", "x/b", "b");
         history.landNewBranch("parent", "main", files);
-        if (event.equals("partial revert")) {
-            history.pushCommit("main", "main", Map.of("x/a", ""));
-        } else {
-            history.pushCommit("main", "main", Map.of("x/a", "", "x/b", ""));
-            history.pushCommit("main", "main", files);
-        }
+        history.pushCommit("main", "main", Map.of("x/a", "", "x/b", ""));
+        history.pushCommit("main", "main", files);
         history.pushCommit("child", "parent", CHILD);
 
         assertThat(history.landBranch("child")).isEqualTo(CHILD);
@@ -190,6 +185,8 @@ class RevertedContentTest {
 
         assertThatThrownBy(() -> history.branches.submitNewBranch("child", "parent", CHILD))
                 .hasMessageContainingAll(parent, landing, "x/debug", "rebase");
+        assertThat(history.landRepairedBranch("child", history.submitRefusedBranch("child"), 1))
+                .isEqualTo(CHILD);
     }
 
     @Test
@@ -202,6 +199,8 @@ class RevertedContentTest {
         history.resolveChange("child");
 
         queue.assertFailed("child", FailureReason.MERGE_CONFLICT, "has applied again");
+        assertThat(history.landRepairedBranch("child", history.getFailureMessage("child"), 0))
+                .containsOnlyKeys("x/debug", "y/child");
     }
 
     @ParameterizedTest
@@ -258,6 +257,8 @@ class RevertedContentTest {
 
         assertThatThrownBy(() -> history.branches.submitBranch("child"))
                 .hasMessageContainingAll(parent, "of change leak, which a force-push removed", "x/feature");
+        assertThat(history.landRepairedBranch("child", history.submitRefusedBranch("child"), 0))
+                .isEqualTo(CHILD);
     }
 
     @ParameterizedTest
@@ -286,6 +287,8 @@ class RevertedContentTest {
 
         assertThatThrownBy(() -> history.branches.submitBranch("work"))
                 .hasMessageContainingAll(secret, "which a force-push removed", "x/feature");
+        assertThat(history.landRepairedBranch("work", history.submitRefusedBranch("work"), 0))
+                .isEqualTo(CHILD);
     }
 
     @Test
@@ -373,6 +376,51 @@ class RevertedContentTest {
 
         assertThatThrownBy(() -> history.branches.submitNewBranch("child", "parent", CHILD))
                 .hasMessageContainingAll(revert, "is not its exact revert");
+    }
+
+    @Test
+    void repairsBranchWhoseRevertedCommitsIncludeAnEditedMergeBelowALandedChange() throws IOException {
+        history.pushCommit("parent", "main", FEATURE);
+        history.pushCommit("main", "main", Map.of("z/other", "1"));
+        remote.checkOutRevision("parent");
+        remote.getCloneGit().runCommand("merge", "--no-ff", "--no-commit", remote.resolveRevision("main"));
+        remote.writeFiles(Map.of("x/edit", "1"));
+        String merge = remote.commitAndPush("parent", "Merge");
+        history.landBranch("parent");
+        history.landNewBranch("child", "parent", CHILD);
+        history.pushCommit("main", "main", Map.of("x/feature", "", "x/edit", ""));
+        history.pushCommit("next", "child", Map.of("z/next", "1"));
+
+        String message = history.submitRefusedBranch("next");
+
+        assertThat(message).contains("cannot be separated", "git show --remerge-diff " + merge.substring(0, 12));
+        assertThat(history.landRepairedBranch("next", message, 0)).containsOnlyKeys("x/feature", "z/next");
+    }
+
+    @Test
+    void namesRebaseThatKeepsRevertedCommitsAfterConflict() throws IOException {
+        history.landNewBranch("feature", "main", FEATURE);
+        history.pushCommit("main", "main", Map.of("x/feature", ""));
+        history.pushCommit("main", "main", Map.of("y/child", "other\n"));
+        history.branches.submitNewBranch("again", "feature", CHILD);
+        queue.assertFailed("again", FailureReason.MERGE_CONFLICT, "y/child");
+
+        // The option resolves the conflict.
+        String message = history.getFailureMessage("again").replace("git rebase", "git rebase -Xtheirs");
+
+        assertThat(history.landRepairedBranch("again", message, 0)).containsOnlyKeys("x/feature", "y/child");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void repairsChildThatWasPendingAtExactRevert(int commandIndex) throws IOException {
+        history.landNewBranch("parent", "main", FEATURE);
+        history.branches.submitNewBranch("child", "parent", CHILD);
+        history.pushCommit("main", "main", Map.of("x/feature", ""));
+        history.resolveChange("child");
+
+        assertThat(history.landRepairedBranch("child", history.getFailureMessage("child"), commandIndex))
+                .containsOnlyKeys(commandIndex == 0 ? List.of("x/feature", "y/child") : List.of("y/child"));
     }
 
     @ParameterizedTest

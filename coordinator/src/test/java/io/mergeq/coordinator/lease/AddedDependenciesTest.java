@@ -3,21 +3,22 @@ package io.mergeq.coordinator.lease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.model.TestResults;
+import io.mergeq.core.state.Run;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.submission.AcceptedBranch;
 import io.mergeq.git.targets.GraphEdit;
@@ -62,11 +63,27 @@ class AddedDependenciesTest {
     void failureBehindANewEdgeNamesNoTargetIfAnIncludedChangeHasNotLanded() {
         submitChange("library", GraphEdit.NONE, "lib");
         submitChange("caller", createEdge("app", "lib"), "app", "lib");
-        Build withLibrary = fundBuild("caller");
+        Run withLibrary = fundBuild("caller");
         applyCommand(new Command.CancelChange(new ChangeId("library"), "ada", false));
 
         assertThat(correctTargets(withLibrary, "app")).isEmpty();
         assertThat(correctTargets(fundBuild("caller"), "app")).containsExactly("app");
+    }
+
+    @Test
+    void passOfATargetThatMayUseANewEdgeIsRemoved() {
+        submitChange("caller", createEdge("app", "lib"), "app");
+        submitChange("later", GraphEdit.NONE, "app", "web");
+        BuildReport pass = BuildReport.of(BuildResult.PASSED)
+                .withTestResults(new TestResults(List.of(), List.of("app", "web"), true, true));
+
+        assertThat(dependencies
+                        .correctReport(fundBuild("later"), pass)
+                        .testResults()
+                        .passedTargets())
+                .containsExactly("web");
+        assertThat(dependencies.correctReport(fundBuild("later", "caller"), pass))
+                .isEqualTo(pass);
     }
 
     @Test
@@ -75,7 +92,7 @@ class AddedDependenciesTest {
         submitChange("child", createEdge("new-app", "new-lib"), "new-app", "new-lib");
         submitChange("other", GraphEdit.NONE, "lib", "other");
         BuildReport failure = BuildReport.of(BuildResult.FAILED);
-        Build child = fundBuild("child");
+        Run child = fundBuild("child");
 
         assertThat(listAddedDependencies(child, failure)).containsExactly("lib", "new-lib");
         assertThat(listAddedDependencies(child, BuildReport.of(BuildResult.LOST)))
@@ -115,7 +132,7 @@ class AddedDependenciesTest {
         List<List<String>> requests = new ArrayList<>();
         for (BuildResult result :
                 List.of(BuildResult.FAILED, BuildResult.LOST, BuildResult.FAILED, BuildResult.PASSED)) {
-            Build check = fundCheck("new");
+            Run check = fundCheck("new");
             requests.add(listRequestedTargets(check));
             applyCommand(new Command.FinishBuild(check.getId(), SESSION, BuildReport.of(result)));
         }
@@ -124,14 +141,32 @@ class AddedDependenciesTest {
         assertThat(listRequestedTargets(fundCheck("new"))).containsExactly("new", "web");
     }
 
+    @Test
+    void ciJobWithoutAPassGetsTheCheckOfADeferredFailure() {
+        submitChange("change", GraphEdit.NONE, "app", "lib");
+        Run first = fundBuild("change");
+
+        assertThat(dependencies.createRequest(first).checkTargets()).isEmpty();
+        BuildReport failure = new BuildReport(BuildResult.FAILED, List.of("app"), "");
+        applyCommand(new Command.FinishBuild(first.getId(), SESSION, failure));
+        applyCommand(new Command.FailChange(new ChangeId("change"), null));
+        BuildId check = fundCheck("app", "web").getId();
+        applyCommand(new Command.FinishBuild(check, SESSION, BuildReport.of(BuildResult.PASSED)));
+        SessionId job = SessionId.forJob(0, "job-1");
+        applyCommand(new Command.OpenSession(job, "job-1", 1));
+        applyCommand(new AttributionCommand.FundConfirmation(new ChangeId("change"), job, null));
+
+        assertThat(dependencies.createRequest(getLastRun()).checkTargets()).containsExactly("app");
+    }
+
     private void submitNewTarget() {
         List<String> names = List.of("new");
         Target target = new Target("new", names, List.of());
         submitChange("module", new GraphEdit(names, List.of(target), false, names, List.of("lib", "web")), "new");
     }
 
-    private List<String> listAddedDependencies(Build build, BuildReport report) {
-        return dependencies.correctReport(build, report).addedDependencies();
+    private List<String> listAddedDependencies(Run run, BuildReport report) {
+        return dependencies.correctReport(run, report).addedDependencies();
     }
 
     private static GraphEdit createEdge(String target, String dependency) {
@@ -144,36 +179,37 @@ class AddedDependenciesTest {
                 spec,
                 new GitChange(id, COMMIT, List.of(COMMIT)),
                 new AcceptedBranch.Analysis(List.of(), null, null, edit, null));
-        applyCommand(new Command.SubmitChange(new Submission(spec, branch.toPayload(RulesVersion.LATEST), "ada", id)));
+        applyCommand(new Command.SubmitChange(new Submission(spec, branch.toPayload(), "ada", id)));
     }
 
-    private Build fundBuild(String id, String... omittedIds) {
+    private Run fundBuild(String id, String... omittedIds) {
         applyCommand(new Command.FundBuild(
                 new ChangeId(id),
                 BuildKind.SPECULATIVE,
                 Stream.of(omittedIds).map(ChangeId::new).toList()));
-        return getLastBuild();
+        return getLastRun();
     }
 
-    private Build fundCheck(String... targets) {
+    private Run fundCheck(String... targets) {
         applyCommand(new AttributionCommand.FundCheck(
                 AttributionCheck.Purpose.BASELINE, List.of(targets), ChangeId.MAINLINE, SESSION));
-        return getLastBuild();
+        return getLastRun();
     }
 
-    private Build getLastBuild() {
+    private Run getLastRun() {
         return store.getView()
                 .getLedger()
-                .findChargedBuild(new BuildId(store.getView().getLastBuildId()));
+                .getCluster()
+                .findRun(new BuildId(store.getView().getLastBuildId()));
     }
 
-    private List<String> listRequestedTargets(Build build) {
-        return dependencies.createRequest(build).targets();
+    private List<String> listRequestedTargets(Run run) {
+        return dependencies.createRequest(run).targets();
     }
 
-    private List<String> correctTargets(Build build, String failedTarget) {
+    private List<String> correctTargets(Run run, String failedTarget) {
         return dependencies
-                .correctReport(build, new BuildReport(BuildResult.FAILED, List.of(failedTarget), ""))
+                .correctReport(run, new BuildReport(BuildResult.FAILED, List.of(failedTarget), ""))
                 .failedTargets();
     }
 

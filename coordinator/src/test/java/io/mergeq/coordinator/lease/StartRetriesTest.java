@@ -2,7 +2,7 @@ package io.mergeq.coordinator.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

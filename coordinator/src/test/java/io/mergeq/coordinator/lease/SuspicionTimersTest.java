@@ -3,8 +3,8 @@ package io.mergeq.coordinator.lease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.WorkerSession;
 import io.mergeq.loop.VirtualEventLoop;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,7 @@ package io.mergeq.coordinator.logs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
 import io.mergeq.protocol.logs.LogCompression;
 import java.io.IOException;
 import java.nio.file.Files;

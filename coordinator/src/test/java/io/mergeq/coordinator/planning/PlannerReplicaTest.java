@@ -5,24 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.coordinator.clock.QueueClock;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.coordinator.storage.StoreFollower;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.loop.VirtualEventLoop;
 import io.mergeq.planner.Policy;
 import io.mergeq.protocol.storage.CommandBatch;
@@ -57,7 +58,8 @@ class PlannerReplicaTest {
                 new Command.FinishBuild(new BuildId(1), SESSION, BuildReport.of(BuildResult.PASSED)),
                 createSubmission("a"),
                 createSubmission("c"));
-        CompletableFuture<List<Object>> summary = replica.readPlanner((queue, planner) -> summarizeQueue(queue));
+        CompletableFuture<List<Object>> summary =
+                replica.readPlanner(QueueName.DEFAULT, (queue, planner) -> summarizeQueue(queue));
         plannerLoop.advanceTime(0);
 
         assertThat(summary).isCompletedWithValue(summarizeQueue(store.getView()));

@@ -3,9 +3,9 @@ package io.mergeq.coordinator.planning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.coordinator.clock.QueueClock;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.state.PendingChange;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.loop.VirtualEventLoop;
 import io.mergeq.planner.Planner;

@@ -2,10 +2,10 @@ package io.mergeq.coordinator.planning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.state.PendingChange;
 import io.mergeq.planner.Planner;
 import java.util.Collections;
 import java.util.List;

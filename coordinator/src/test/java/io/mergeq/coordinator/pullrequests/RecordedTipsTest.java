@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.coordinator.http.InMemoryQueueService;
 import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.QueueName;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,8 +23,16 @@ class RecordedTipsTest {
         recordTip(2_000, "first", "second");
         recordTip(3_000, "second", "third");
 
-        assertThat(new RecordedTips(service.getHistory()).findTipAt(Instant.ofEpochMilli(timeMs)))
+        assertThat(new RecordedTips(service.getHistory(), QueueName.DEFAULT).findTipAt(Instant.ofEpochMilli(timeMs)))
                 .isEqualTo(Optional.ofNullable(expectedTip));
+    }
+
+    @Test
+    void ignoresTheTipsOfAnotherQueue() {
+        recordTip(1_000, null, "first");
+
+        assertThat(new RecordedTips(service.getHistory(), new QueueName("other")).findTipAt(Instant.EPOCH))
+                .isEmpty();
     }
 
     private void recordTip(long timeMs, String oldCommit, String commit) {

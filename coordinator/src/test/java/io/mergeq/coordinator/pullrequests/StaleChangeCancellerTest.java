@@ -8,9 +8,9 @@ import io.mergeq.coordinator.backup.RestoredQueue;
 import io.mergeq.coordinator.http.InMemoryQueueService;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.GitChange;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,15 +31,13 @@ class StaleChangeCancellerTest {
         service.applyCommand(new Control.PauseLanding("reason", isRestored ? RestoredQueue.ACTOR : "ada", false));
         PullRequestRepository inspectedRepository =
                 Reflection.newProxy(PullRequestRepository.class, (proxy, method, arguments) -> true);
-        try (StaleChangeCanceller canceller =
-                new StaleChangeCanceller(service, inspectedRepository, /* connected= */ true)) {
-            assertThat(canceller.tryCancelChanges()).isEqualTo(!isRestored);
-            assertThat(service.getHistory().findChange(id) == null).isEqualTo(isRestored);
+        StaleChangeCanceller canceller = new StaleChangeCanceller(service, inspectedRepository, /* connected= */ true);
+        assertThat(canceller.tryCancelChanges()).isEqualTo(!isRestored);
+        assertThat(service.getHistory().findChange(id) == null).isEqualTo(isRestored);
 
-            service.applyCommand(new Control.ResumeLanding("ada"));
+        service.applyCommand(new Control.ResumeLanding("ada"));
 
-            assertThat(canceller.tryCancelChanges()).isTrue();
-            assertThat(service.getHistory().findChange(id)).isNotNull();
-        }
+        assertThat(canceller.tryCancelChanges()).isTrue();
+        assertThat(service.getHistory().findChange(id)).isNotNull();
     }
 }

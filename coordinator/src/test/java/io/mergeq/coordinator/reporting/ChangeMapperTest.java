@@ -3,14 +3,16 @@ package io.mergeq.coordinator.reporting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.VerdictDetail;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.InMemoryChangeHistory;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.RollbackState;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -24,8 +26,9 @@ class ChangeMapperTest {
 
         VerdictDetail verdict = ChangeMapper.COMPLETE
                 .toDetail(
-                        new FinalChange(outcome, new Payload("test", "", List.of()), "user", ""),
+                        new FinalChange(outcome, new Payload("test", "", List.of()), "user", "", QueueName.DEFAULT),
                         Set.of(),
+                        RollbackState.EMPTY,
                         new InMemoryChangeHistory())
                 .verdict();
 

@@ -6,23 +6,27 @@ import io.mergeq.api.BuildDetail;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueStatistics.TargetCost;
 import io.mergeq.config.Labels;
+import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.http.InMemoryQueueService;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.QueueSettings;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.Submission;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,8 +36,8 @@ class StatisticsReporterTest {
     private static final SessionId SESSION = new SessionId("session");
 
     private final InMemoryQueueService service = new InMemoryQueueService();
-    private final StatisticsReporter reporter =
-            new StatisticsReporter(service, new RecentOutcomes(service::getHistory));
+    private final MainlineCheckTimes checkTimes = new MainlineCheckTimes();
+    private final StatisticsReporter reporter = createReporter(service);
 
     @BeforeEach
     void openSession() {
@@ -77,6 +81,10 @@ class StatisticsReporterTest {
                 .contains(new QueueStatistics.BudgetUse(BuildDetail.Kind.MAINLINE_CHECK, 0, 0, 2_800));
         assertThat(reporter.computeStatistics(new TimeRange(1_000, 3_000)).budgetUse())
                 .contains(new QueueStatistics.BudgetUse(BuildDetail.Kind.MAINLINE_CHECK, 0, 0, 1_400));
+        QueueName tools = new QueueName("tools");
+        applyCommand(5_000, new Control.SetQueue(tools, QueueSettings.INITIAL.withMainline("", "tools"), "admin"));
+        assertThat(createReporter(service.forQueue(tools)).computeStatistics().budgetUse())
+                .contains(new QueueStatistics.BudgetUse(BuildDetail.Kind.MAINLINE_CHECK, 0, 0, 0));
     }
 
     @Test
@@ -126,6 +134,10 @@ class StatisticsReporterTest {
         assertThat(all.sampleSize()).isEqualTo(RecentOutcomes.MAX_COUNT);
         assertThat(all.latency().landedCount()).isEqualTo(6_000);
         assertThat(all.targetCosts()).containsExactly(new TargetCost("x", 6_000, 30_000));
+    }
+
+    private StatisticsReporter createReporter(QueueService queue) {
+        return new StatisticsReporter(queue, new RecentOutcomes(queue::getHistory), checkTimes);
     }
 
     private void submitChange(long timeMs, String id, String... targets) {

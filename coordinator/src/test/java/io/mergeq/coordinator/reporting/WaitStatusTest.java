@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.ChangeExplanation.WaitReason;
 import io.mergeq.coordinator.landing.FailureIsolation;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

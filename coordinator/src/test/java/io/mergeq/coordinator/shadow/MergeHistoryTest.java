@@ -12,9 +12,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,10 @@ class MergeHistoryTest {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
 
     private final Map<String, MergedPullRequest> pullRequestsByCommit = new HashMap<>();
+
+    /** The first lookup of each of these precedes the host's record of its merge. */
+    private final Set<String> unrecordedCommits = new HashSet<>();
+
     private Instant now = Instant.parse("2027-01-01T00:00:00Z");
     private TestRemote remote;
     private MergeHistory history;
@@ -38,7 +44,9 @@ class MergeHistoryTest {
         start = pushCommit("start");
         history = new MergeHistory(
                 Mirror.open(directory.resolve("mirror"), remote.getUrl()),
-                commit -> Optional.ofNullable(pullRequestsByCommit.get(commit)),
+                commit -> unrecordedCommits.remove(commit)
+                        ? Optional.empty()
+                        : Optional.ofNullable(pullRequestsByCommit.get(commit)),
                 POLL_INTERVAL,
                 () -> now);
     }
@@ -164,6 +172,61 @@ class MergeHistoryTest {
                 .containsExactly(tuple(start, formerTip), tuple(formerTip, head));
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void directPushIsNoPartOfAnUpdatedBranchWithAnInexactList(boolean listsAll, boolean isPolled) throws IOException {
+        String direct = pushCommit("direct");
+        if (isPolled) {
+            assertThat(pollMerges(start).orElseThrow()).isEmpty();
+        }
+        List<String> own = pushUpdatedBranch(direct);
+        String head = own.get(1);
+        recordFastForward(
+                head,
+                listsAll ? List.of(direct, own.get(0), head) : List.of(),
+                isPolled ? Optional.empty() : Optional.of(direct));
+
+        assertThat(pollMerges(start).orElseThrow())
+                .extracting(MainlineMerge::baseCommit, MainlineMerge::commit, history::isAmbiguous)
+                .containsExactly(tuple(start, direct, false), tuple(direct, head, false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void directPushIsNoPartOfARebasedBranchWithAnInexactList(boolean listsAll) throws IOException {
+        String direct = pushCommit("direct");
+        String first = pushCommit("first");
+        String head = pushCommit("second");
+        recordFastForward(head, listsAll ? List.of(direct, first, head) : List.of(), Optional.of(direct));
+
+        assertThat(pollMerges(start).orElseThrow())
+                .extracting(MainlineMerge::baseCommit, MainlineMerge::commit, history::isAmbiguous)
+                .containsExactly(tuple(start, direct, false), tuple(direct, head, false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void updatedBranchWithAnInexactListAndNoKnownTipIsAmbiguous(boolean listsAll) throws IOException {
+        String direct = pushCommit("direct");
+        List<String> own = pushUpdatedBranch(direct);
+        recordFastForward(own.get(1), listsAll ? List.of(direct, own.get(0), own.get(1)) : List.of(), Optional.empty());
+
+        assertThat(pollMerges(start).orElseThrow()).singleElement().matches(history::isAmbiguous);
+    }
+
+    @Test
+    void mergeThatTheHostRecordsDuringAPollWaitsForTheNextPoll() throws IOException {
+        String direct = pushCommit("direct");
+        List<String> own = pushUpdatedBranch(direct);
+        recordFastForward(own.get(1), own, Optional.of(direct));
+        unrecordedCommits.add(own.get(1));
+        pollMerges(start);
+
+        assertThat(pollMerges(start).orElseThrow())
+                .extracting(MainlineMerge::commit)
+                .containsExactly(direct, own.get(1));
+    }
+
     private Optional<List<MainlineMerge>> pollMerges(String commit) throws IOException {
         now = now.plus(POLL_INTERVAL);
         return history.listMerges(commit);
@@ -185,10 +248,33 @@ class MergeHistoryTest {
         return new MergedPullRequest.Commit(id, subject, Instant.ofEpochSecond(authorTimeS));
     }
 
+    /** Pushes a merge of the mainline's {@code tip} into a branch from {@link #start}, and returns the branch's commit and that merge. */
+    private List<String> pushUpdatedBranch(String tip) throws IOException {
+        String own =
+                remote.createBranch("notes", start, Map.of("notes", "text")).commit();
+        remote.checkOutRevision(own);
+        remote.getCloneGit().runCommand("merge", "--no-ff", "--no-commit", tip);
+        return List.of(own, remote.commitAndPush(TestRemote.MAINLINE, "Merge branch main"));
+    }
+
+    private void recordFastForward(String head, List<String> listedIds, Optional<String> formerTip) {
+        List<MergedPullRequest.Commit> originals =
+                listedIds.stream().map(id -> createOriginal(id, "", 0)).toList();
+        pullRequestsByCommit.put(
+                head, new MergedPullRequest(1, "", "Title", "ada", () -> originals, true, () -> formerTip));
+    }
+
     private String recordMerge(String commit, MergedPullRequest.Commit... originals) {
         pullRequestsByCommit.put(
                 commit,
-                new MergedPullRequest(pullRequestsByCommit.size() + 1, "", "Title", "ada", () -> List.of(originals)));
+                new MergedPullRequest(
+                        pullRequestsByCommit.size() + 1,
+                        "",
+                        "Title",
+                        "ada",
+                        () -> List.of(originals),
+                        false,
+                        Optional::empty));
         return commit;
     }
 }

@@ -2,9 +2,9 @@ package io.mergeq.coordinator.simulation;
 
 import static com.google.common.base.Verify.verify;
 
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.event.Transition;
 
 /** P3: the builds that run on workers never exceed the budget, and each of them holds a committed slot. */
 final class BudgetInvariant implements Invariant {

@@ -6,7 +6,7 @@ import io.mergeq.coordinator.control.QueueReplica;
 import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.protocol.peer.RenewalResult;
 import io.mergeq.protocol.storage.EncodedCommand;
 import java.nio.file.Path;
@@ -55,9 +55,10 @@ final class CoordinatorHost implements Host {
         cluster.consensus.putNode(log);
         controller = new Controller(settings, process, log, replica, id -> new PeerStub(cluster.coordinators.get(id)));
         controller.start();
-        if (cluster.remote != null) {
-            cluster.coroutines.add(new SimulatedLander(cluster, this, wallClock).coroutine);
-        }
+        cluster.remotes
+                .keySet()
+                .forEach(queue ->
+                        cluster.coroutines.add(new SimulatedLander(cluster, this, queue, wallClock).coroutine));
     }
 
     void saveSnapshot() {

@@ -3,8 +3,8 @@ package io.mergeq.coordinator.simulation;
 import static com.google.common.base.Verify.verify;
 
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
 import java.util.List;
 import java.util.Objects;
 
@@ -24,6 +24,9 @@ record DispatchInvariant(Observations observed) implements Invariant {
                         // Checks of the mainline have no path.
                         && other.request.kind() != BuildKind.MAINLINE_CHECK
                         && Objects.equals(other.request.job(), execution.request.job())
+                        && other.getMembers().equals(execution.getMembers())
+                        && other.request.groupMembers().size()
+                                == execution.request.groupMembers().size()
                         && other.getTree().equals(execution.getTree())
                         && !observed.cancelTimesMs.containsKey(other.request.id()))
                 .toList();
@@ -39,6 +42,8 @@ record DispatchInvariant(Observations observed) implements Invariant {
     public void checkFinalState(List<QueueStore> replicas) {
         verify(observed.chargedBuilds.isEmpty(), "P6: the slots of %s leaked", observed.chargedBuilds);
         replicas.forEach(replica -> verify(
-                replica.getView().getLedger().getChargedBuilds().isEmpty(), "P6: a replica still charges slots"));
+                replica.getView().getCluster().getQueues().stream()
+                        .allMatch(queue -> queue.getLedger().getChargedBuilds().isEmpty()),
+                "P6: a replica still charges slots"));
     }
 }

@@ -4,8 +4,8 @@ import static com.google.common.base.Verify.verify;
 
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalChange;
 import java.util.List;
 
 /** P1: an acknowledged change is never dropped, and has one final state for every client and replica. */

@@ -2,12 +2,12 @@ package io.mergeq.coordinator.simulation;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.Streams;
 import io.mergeq.api.mapping.TransitionConverter;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.Transition;
-import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.event.Transition;
 import io.mergeq.verification.log.HistoryChecker;
 import io.mergeq.verification.log.Violation;
 import java.util.ArrayList;
@@ -28,9 +28,10 @@ final class EventLogInvariant implements Invariant {
     public void checkTransition(Transition transition) {
         long errorMs = transition.timeMs() - Environment.START_EPOCH_MS - observed.nowMs;
         verify(errorMs <= 1_000 + observed.nowMs / 20, "the queue's time is %s ms ahead", errorMs);
-        for (QueueEvent event : transition.events()) {
-            events.add(new LoggedEvent(events.size() + 1L, transition.timeMs(), event));
-        }
+        Streams.forEachPair(
+                transition.queues().stream(),
+                transition.events().stream(),
+                (queue, event) -> events.add(new LoggedEvent(events.size() + 1L, transition.timeMs(), queue, event)));
         converter.convertTransition(transition).forEach(checker::checkEntry);
     }
 

@@ -1,9 +1,9 @@
 package io.mergeq.coordinator.simulation;
 
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.SessionId;
 import java.util.List;
 
 /** A build as a worker really ran it. */
@@ -24,6 +24,10 @@ final class Execution {
 
     List<ChangeId> getTree() {
         return request.changes().stream().map(BuildRequest.TreeChange::id).toList();
+    }
+
+    List<ChangeId> getMembers() {
+        return request.listMembers().stream().map(BuildRequest.Member::id).toList();
     }
 
     @Override

@@ -60,8 +60,8 @@ final class FaultInjector {
                         () -> environment.drawElement(cluster.getCoordinators()).saveSnapshot()));
         random.longs(random.nextInt(6), 0, endMs)
                 .forEach(delayMs -> environment.scheduleEvent(delayMs, () -> setBreakpoint(endMs)));
-        if (cluster.remote != null) {
-            cluster.remote.scheduleFaults(endMs);
+        if (!cluster.remotes.isEmpty()) {
+            cluster.remotes.values().forEach(remote -> remote.scheduleFaults(endMs));
             cluster.pushListener = () -> interruptLanding(endMs);
         }
     }

@@ -3,16 +3,22 @@ package io.mergeq.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import io.mergeq.api.simulation.Defect;
+import io.mergeq.api.simulation.SimulatedFarm;
+import io.mergeq.api.simulation.SimulationEnvironment;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.SlotLedger;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +39,14 @@ class FaultScenarioTest {
     private final Observations observed;
 
     FaultScenarioTest(@TempDir Path directory) {
-        cluster = new SimulatedCluster(environment, directory, 3, 100, /* usesGit= */ false);
+        cluster = new SimulatedCluster(
+                environment,
+                directory,
+                3,
+                100,
+                /* usesGit= */ false,
+                SimulatedCluster.Planning.WITHOUT_GROUPS,
+                List.of(QueueName.DEFAULT));
         client = new SimulatedClient(cluster);
         faults = new FaultInjector(cluster);
         observed = cluster.monitor.observed;
@@ -176,6 +189,23 @@ class FaultScenarioTest {
                 .noneMatch(build -> build.completion().attributable());
     }
 
+    @Test
+    void failureOfARunningBuildIsCommitted() throws Exception {
+        cluster.addWorker(1);
+        environment.advanceTime(2_000);
+        SimulatedFarm farm = new SimulatedFarm(1, 0, List.of(), null, null, /* testReports= */ true);
+        SimulationSpec simulation = SimulationSpec.of(600, 0, List.of(new Defect("t", null, null, 0.01)))
+                .withEnvironment(new SimulationEnvironment(0, null, 0, 1, List.of(), farm));
+
+        client.submitChange(QueueName.DEFAULT, LONG_CHANGE, List.of("t"), null, simulation);
+        environment.advanceTime(10_000);
+
+        assertThat(cluster.getLeader().store.getHistory().readEvents(0, 1_000))
+                .map(LoggedEvent::event)
+                .filteredOn(QueueEvent.TargetFailed.class::isInstance)
+                .hasSize(1);
+    }
+
     private Optional<WorkerHost> findLongBuildWorker() {
         return observed.chargedBuilds.stream()
                 .map(observed.fundedBuilds::get)
@@ -186,7 +216,8 @@ class FaultScenarioTest {
     }
 
     private void submitChange(ChangeId id, double durationS) {
-        client.submitChange(id, List.of(id.value()), null, SimulationSpec.of(durationS, 0, List.of()));
+        client.submitChange(
+                QueueName.DEFAULT, id, List.of(id.value()), null, SimulationSpec.of(durationS, 0, List.of()));
     }
 
     private CoordinatorHost getFollower() {

@@ -2,9 +2,10 @@ package io.mergeq.coordinator.simulation;
 
 import io.mergeq.api.mapping.SimulationPayloads;
 import io.mergeq.api.simulation.SimulationSpec;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Payload;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.TargetSet;
 import io.mergeq.git.GitChange;
 import java.util.List;
 
@@ -28,16 +29,18 @@ final class GitPayloads {
                 ? List.of(new BuildRequest.TreeChange(new ChangeId("mainline"), PASSING_BUILD))
                 : request.mapPayloads(GitPayloads::unwrapPayload).changes();
         return new BuildRequest(
-                request.id(),
-                request.kind(),
-                request.ordinal(),
-                request.targets(),
-                changes,
-                request.landedReferences(),
-                null,
-                List.of(),
-                request.fundedAtMs(),
-                request.job());
+                        request.id(),
+                        request.kind(),
+                        request.ordinal(),
+                        TargetSet.computeUnion(request.targets(), request.reusedTargets()),
+                        changes,
+                        request.landedReferences(),
+                        null,
+                        List.of(),
+                        request.fundedAtMs(),
+                        request.job())
+                .withGroupMembers(request.groupMembers())
+                .withReusedTargets(request.reusedTargets());
     }
 
     private static Payload unwrapPayload(Payload git) {

@@ -1,16 +1,22 @@
 package io.mergeq.coordinator.simulation;
 
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.Verdict;
 import java.util.List;
 import java.util.Optional;
 
 /** The check of one promise. A violation throws. Each callback precedes the update of the {@link Observations}. */
 interface Invariant {
+    /** Returns whether {@link #checkCommittedEvent} gets the events of {@code queue}. */
+    default boolean coversQueue(QueueName queue) {
+        return true;
+    }
+
     /**
      * What a client read about one change.
      *
@@ -18,6 +24,7 @@ interface Invariant {
      * @param minLandedCount the length of the committed mainline when the read began
      */
     record Read(
+            QueueName queue,
             ChangeId change,
             boolean acknowledged,
             int minLandedCount,

@@ -4,11 +4,13 @@ import static com.google.common.base.Verify.verify;
 
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -18,12 +20,24 @@ import java.util.Set;
 /** P2: a change lands only if a worker really passed it with exactly the conflicting changes that precede it on the mainline. */
 final class LandingInvariant implements Invariant {
     private final Observations observed;
+    private final QueueName queue;
+    private final List<ChangeId> mainline;
 
     /** The accepted changes in queue order, including the final ones. */
     private final List<ChangeId> order = new ArrayList<>();
 
-    LandingInvariant(Observations observed) {
+    /** The members of the builds from which a change has landed in the current transition. */
+    private final Set<ChangeId> landingMembers = new HashSet<>();
+
+    LandingInvariant(Observations observed, QueueName queue) {
         this.observed = observed;
+        this.queue = queue;
+        this.mainline = observed.mainlinesByQueue.get(queue);
+    }
+
+    @Override
+    public boolean coversQueue(QueueName other) {
+        return other.equals(queue);
     }
 
     @Override
@@ -43,32 +57,39 @@ final class LandingInvariant implements Invariant {
         }
     }
 
+    @Override
+    public void checkTransition(Transition transition) {
+        verify(observed.mainline.containsAll(landingMembers), "P2: only part of %s has landed", landingMembers);
+        landingMembers.clear();
+    }
+
     private void checkLanding(ChangeSpec change, Verdict.Landed landed) {
-        verify(landed.mainlineIndex() == observed.mainline.size(), "P2: %s is not at the end of the mainline", landed);
+        verify(landed.mainlineIndex() == mainline.size(), "P2: %s is not at the end of the mainline", landed);
         Execution execution =
                 observed.listPasses(landed.build()).stream().findFirst().orElse(null);
         verify(
                 execution != null
                         && execution.result == BuildResult.PASSED
                         && execution.request.kind() != BuildKind.PROBE
-                        && execution.request.head().id().equals(change.id()),
+                        && execution.getMembers().contains(change.id()),
                 "P2: no worker passed %s as a path of %s",
                 landed.build(),
                 change.id());
+        landingMembers.addAll(execution.getMembers());
         Set<ChangeId> testedChanges = new HashSet<>(execution.getTree());
-        testedChanges.addAll(observed.mainline.subList(
+        verify(execution.request.source().queue().equals(queue), "P2: %s is no build of queue %s", execution, queue);
+        testedChanges.addAll(mainline.subList(
                 0, (int) observed.fundedBuilds.get(landed.build()).mainlineLength()));
         Set<ChangeId> earlierChanges = new HashSet<>(order.subList(0, order.indexOf(change.id())));
-        earlierChanges.addAll(observed.mainline);
+        earlierChanges.addAll(mainline);
         observed.acceptedChanges.values().stream()
-                .filter(other -> !other.id().equals(change.id()))
+                .filter(other -> !execution.getMembers().contains(other.id()))
                 .filter(other -> testedChanges.contains(other.id())
                         || (earlierChanges.contains(other.id())
                                 && !Collections.disjoint(other.targets(), change.targets())))
                 .map(ChangeSpec::id)
                 .forEach(id -> verify(
-                        observed.verdicts.containsKey(id)
-                                && testedChanges.contains(id) == observed.mainline.contains(id),
+                        observed.verdicts.containsKey(id) && testedChanges.contains(id) == mainline.contains(id),
                         "P2: %s landed from %s, which assumed the wrong outcome of %s",
                         change.id(),
                         execution,

@@ -1,16 +1,18 @@
 package io.mergeq.coordinator.simulation;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.protocol.storage.CommandBatchCodec;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,7 +24,6 @@ final class Monitor {
     final Observations observed = new Observations();
     private final List<Invariant> invariants = Lists.newArrayList(
             new DurabilityInvariant(observed),
-            new LandingInvariant(observed),
             new BudgetInvariant(observed),
             new QuorumInvariant(observed),
             new RefutationInvariant(observed),
@@ -40,7 +41,8 @@ final class Monitor {
 
     private final Hasher logHasher = Hashing.murmur3_128().newHasher();
 
-    Monitor(Environment environment) {
+    Monitor(Environment environment, List<QueueName> queues) {
+        queues.forEach(queue -> invariants.add(new LandingInvariant(observed, queue)));
         this.environment = environment;
         environment.setAfterEvent(() -> checkInvariants(Invariant::checkState));
     }
@@ -69,7 +71,7 @@ final class Monitor {
             if (!restored.applyCommand(entry.timeMs(), command).equals(transition)) {
                 throw new AssertionError("a restored replica diverges at " + command);
             }
-            transition.events().forEach(this::recordEvent);
+            Streams.forEachPair(transition.queues().stream(), transition.events().stream(), this::recordEvent);
             checkInvariants(invariant -> invariant.checkTransition(transition));
         }
     }
@@ -85,19 +87,28 @@ final class Monitor {
         return reference.getView();
     }
 
+    /** Returns null until {@code queue} has been added. */
+    QueueView findCommittedView(QueueName queue) {
+        return reference.getCluster().findQueue(queue);
+    }
+
     /** Returns the hash of all committed entries. Call it once, at the end. */
     long computeLogHash() {
         return logHasher.hash().asLong();
     }
 
-    private void recordEvent(QueueEvent committed) {
+    private void recordEvent(QueueName queue, QueueEvent committed) {
         environment.recordTrace("committed " + committed);
         QueueEvent event = observed.toSlotEvent(committed);
         if (event == null) {
             return;
         }
-        checkInvariants(invariant -> invariant.checkCommittedEvent(event));
-        observed.recordEvent(event);
+        checkInvariants(invariant -> {
+            if (invariant.coversQueue(queue)) {
+                invariant.checkCommittedEvent(event);
+            }
+        });
+        observed.recordEvent(queue, event);
         if (event instanceof QueueEvent.BuildFunded) {
             environment.reachStep(DispatchStep.FUNDING_COMMITTED);
         } else if (event instanceof QueueEvent.BuildFinished) {

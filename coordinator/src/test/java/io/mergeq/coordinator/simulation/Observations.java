@@ -1,40 +1,48 @@
 package io.mergeq.coordinator.simulation;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RunRecord;
+import io.mergeq.core.model.RunSpec;
+import io.mergeq.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
 /** What has really happened so far. The {@link Monitor} writes it and the invariants read it. */
 final class Observations {
     final Map<ChangeId, ChangeSpec> acceptedChanges = new LinkedHashMap<>();
     final Map<ChangeId, Verdict> verdicts = new HashMap<>();
+
+    /** The landed changes of all queues. */
     final List<ChangeId> mainline = new ArrayList<>();
+
+    final ListMultimap<QueueName, ChangeId> mainlinesByQueue = ArrayListMultimap.create();
     final Map<BuildId, BuildSpec> fundedBuilds = new HashMap<>();
     final Set<BuildId> chargedBuilds = new LinkedHashSet<>();
     final Map<BuildId, Long> fundingTimesMs = new HashMap<>();
     final Map<BuildId, Long> cancelTimesMs = new HashMap<>();
     final Map<BuildId, Execution> executions = new HashMap<>();
     final List<Execution> runningExecutions = new ArrayList<>();
+    private final Map<BuildId, BuildId> buildsByRun = new HashMap<>();
     long nowMs;
 
     /** When the last fault ended or will end. */
     long faultsEndAtMs;
 
-    void recordEvent(QueueEvent event) {
+    void recordEvent(QueueName queue, QueueEvent event) {
         if (event instanceof QueueEvent.ChangeAccepted accepted) {
             acceptedChanges.put(accepted.spec().id(), accepted.spec());
         } else if (event instanceof QueueEvent.ChangeResolved resolved) {
@@ -42,6 +50,7 @@ final class Observations {
             verdicts.put(outcome.spec().id(), outcome.verdict());
             if (outcome.isLanded()) {
                 mainline.add(outcome.spec().id());
+                mainlinesByQueue.put(queue, outcome.spec().id());
             }
         } else if (event instanceof QueueEvent.BuildFunded funded) {
             fundedBuilds.put(funded.build().id(), funded.build());
@@ -60,12 +69,25 @@ final class Observations {
      */
     QueueEvent toSlotEvent(QueueEvent event) {
         if (event instanceof QueueEvent.JobUpdated updated) {
-            BuildRecord run = updated.run();
+            RunRecord run = updated.run();
+            RunSpec spec = run.spec();
+            buildsByRun.put(spec.id(), spec.build());
+            BuildSpec build = new BuildSpec(
+                    spec.id(),
+                    spec.head(),
+                    spec.kind(),
+                    0,
+                    List.of(),
+                    List.of(),
+                    0,
+                    spec.session(),
+                    spec.workerName(),
+                    spec.startedAtMs());
             return switch (run.state()) {
-                case RUNNING -> new QueueEvent.BuildFunded(run.spec());
-                case CANCELLING -> new QueueEvent.BuildCancelRequested(run.spec(), run.cancelReason());
+                case RUNNING -> new QueueEvent.BuildFunded(build);
+                case CANCELLING -> new QueueEvent.BuildCancelRequested(build, run.cancelReason());
                 case FINISHED ->
-                    new QueueEvent.BuildFinished(run.spec(), run.completion().report());
+                    new QueueEvent.BuildFinished(build, run.completion().report());
             };
         } else if (event instanceof QueueEvent.BuildFunded funded
                 && funded.build().job() != null) {
@@ -77,7 +99,15 @@ final class Observations {
 
     /** Returns the build {@code id}, or the build of the run {@code id}. */
     BuildSpec getBuild(BuildId id) {
-        return fundedBuilds.get(Objects.requireNonNullElse(fundedBuilds.get(id).parent(), id));
+        return fundedBuilds.get(buildsByRun.getOrDefault(id, id));
+    }
+
+    /** Counts the changes that have landed from a group. */
+    int countGroupLandings() {
+        return (int) verdicts.values().stream()
+                .filter(verdict -> verdict instanceof Verdict.Landed landed
+                        && !fundedBuilds.get(landed.build()).members().isEmpty())
+                .count();
     }
 
     List<Execution> listPasses(BuildId build) {

@@ -3,8 +3,8 @@ package io.mergeq.coordinator.simulation;
 import static com.google.common.base.Verify.verify;
 
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Verdict;
 
 /** P4: a coordinator may refuse a request, but answers only with what a quorum has committed, and never from a stale state. */
 record QuorumInvariant(Observations observed) implements Invariant {
@@ -27,6 +27,10 @@ record QuorumInvariant(Observations observed) implements Invariant {
     @Override
     public void checkRead(Read read) {
         verify(read.landedCount() >= read.minLandedCount(), "P4: stale %s", read);
-        verify(read.landedCount() <= observed.mainline.size(), "P4: uncommitted landing in %s", read);
+        verify(
+                read.landedCount()
+                        <= observed.mainlinesByQueue.get(read.queue()).size(),
+                "P4: uncommitted landing in %s",
+                read);
     }
 }

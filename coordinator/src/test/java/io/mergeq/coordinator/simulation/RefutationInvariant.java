@@ -3,12 +3,14 @@ package io.mergeq.coordinator.simulation;
 import static com.google.common.base.Verify.verify;
 
 import io.mergeq.api.mapping.TransitionConverter;
-import io.mergeq.core.Transition;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
+import java.util.List;
 
 /** P5: a refuted build is cancelled in the same transition. Without faults it stops, and a stopped build's slot returns. */
 record RefutationInvariant(Observations observed, TransitionConverter sequenceIndex) implements Invariant {
@@ -48,9 +50,27 @@ record RefutationInvariant(Observations observed, TransitionConverter sequenceIn
     }
 
     private boolean isRefuted(BuildSpec build) {
-        return build.kind() != BuildKind.PROBE
-                && (build.assumesNotLanded().listIds(sequenceIndex).stream().anyMatch(observed.mainline::contains)
-                        || build.assumesLanded().listIds(sequenceIndex).stream()
-                                .anyMatch(id -> observed.verdicts.containsKey(id) && !observed.mainline.contains(id)));
+        List<ChangeId> groupMembers = build.members().isEmpty() ? List.of() : build.listMemberIds();
+        return groupMembers.stream().anyMatch(this::isFinalWithoutLanding)
+                || (build.kind() != BuildKind.PROBE
+                        && (build.assumesNotLanded().listIds(sequenceIndex).stream()
+                                        .anyMatch(id -> observed.mainline.contains(id)
+                                                && (groupMembers.isEmpty() || precedesMember(id, groupMembers)))
+                                || build.assumesLanded().listIds(sequenceIndex).stream()
+                                        .anyMatch(this::isFinalWithoutLanding)));
+    }
+
+    private boolean isFinalWithoutLanding(ChangeId id) {
+        return observed.verdicts.containsKey(id) && !observed.mainline.contains(id);
+    }
+
+    /** Returns whether the landed change {@code id} conflicts with one of {@code members} that has not landed. */
+    private boolean precedesMember(ChangeId id, List<ChangeId> members) {
+        return members.stream()
+                .anyMatch(member -> !observed.mainline.contains(member)
+                        && !observed.acceptedChanges
+                                .get(member)
+                                .getSharedTargets(observed.acceptedChanges.get(id))
+                                .isEmpty());
     }
 }

@@ -5,11 +5,12 @@ import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.Submission;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -36,12 +37,14 @@ final class SimulatedClient {
         return pendingCommandCount == 0;
     }
 
-    void submitChange(ChangeId id, List<String> targets, @Nullable ChangeId parent, SimulationSpec simulation) {
+    void submitChange(
+            QueueName queue, ChangeId id, List<String> targets, @Nullable ChangeId parent, SimulationSpec simulation) {
         ChangeSpec spec = new ChangeSpec(id, "author", "", targets, 10, parent);
-        Payload payload = cluster.remote == null
+        Payload payload = cluster.remotes.isEmpty()
                 ? SimulationPayloads.toPayload(simulation)
                 : GitPayloads.wrapPayload(SimulationPayloads.toPayload(simulation));
-        executeCommand(new Command.SubmitChange(new Submission(spec, payload, "author", id.value())));
+        executeCommand(Command.InQueue.addressCommand(
+                queue, new Command.SubmitChange(new Submission(spec, payload, "author", id.value()))));
     }
 
     /** Repeats {@code command} until a coordinator accepts or rejects it. */
@@ -50,18 +53,20 @@ final class SimulatedClient {
         sendCommand(command);
     }
 
-    void readChange(ChangeId id) {
+    void readChange(QueueName name, ChangeId id) {
         boolean acknowledged = acknowledgedChanges.contains(id);
-        int minLandedCount = cluster.monitor.observed.mainline.size();
+        int minLandedCount = cluster.monitor.observed.mainlinesByQueue.get(name).size();
         process.handleCompletion(
-                callService(service -> service.readState(queue -> new Invariant.Read(
-                        id,
-                        acknowledged,
-                        minLandedCount,
-                        queue.findUndecidedChange(id) != null,
-                        Optional.ofNullable(service.getHistory().findChange(id))
-                                .map(change -> change.outcome().verdict()),
-                        queue.getFinalCount(FinalState.LANDED)))),
+                callService(service -> service.forQueue(name)
+                        .readState(queue -> new Invariant.Read(
+                                name,
+                                id,
+                                acknowledged,
+                                minLandedCount,
+                                queue.findUndecidedChange(id) != null,
+                                Optional.ofNullable(service.getHistory().findChange(id))
+                                        .map(change -> change.outcome().verdict()),
+                                queue.getFinalCount(FinalState.LANDED)))),
                 read -> cluster.monitor.checkInvariants(invariant -> invariant.checkRead(read)),
                 SimulatedClient::verifyRetryable);
     }
@@ -82,10 +87,11 @@ final class SimulatedClient {
     }
 
     private void recordAcknowledgement(Command command) {
-        cluster.monitor.checkInvariants(invariant -> invariant.checkAcknowledgement(command));
-        if (command instanceof Command.SubmitChange submit) {
+        cluster.monitor.checkInvariants(
+                invariant -> invariant.checkAcknowledgement(Command.InQueue.removeAddress(command)));
+        if (Command.InQueue.removeAddress(command) instanceof Command.SubmitChange submit) {
             acknowledgedChanges.add(submit.submission().spec().id());
-            readChange(submit.submission().spec().id());
+            readChange(command.getAddressedQueue(), submit.submission().spec().id());
         }
     }
 

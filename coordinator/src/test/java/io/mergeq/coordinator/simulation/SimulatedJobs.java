@@ -3,8 +3,8 @@ package io.mergeq.coordinator.simulation;
 import static com.google.common.base.Verify.verify;
 
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.Verdict;
 import java.util.List;
 
 /** The jobs that the remote's commits require, and P2 for them: workers passed each job of the commit on which a change landed. */

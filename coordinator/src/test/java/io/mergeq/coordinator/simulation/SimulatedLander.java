@@ -8,14 +8,19 @@ import io.mergeq.coordinator.landing.LandingQueue;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.MainlineCommand;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.git.landing.FenceOwner;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /** Runs the production {@link Lander} in one coordinator process, for as long as that believes that it leads. */
 final class SimulatedLander implements LandingQueue {
     private static final long RETRY_DELAY_MS = 500;
+    private static final FenceOwner OWNER = new FenceOwner("simulated", 0);
 
     final Coroutine coroutine;
 
@@ -24,25 +29,26 @@ final class SimulatedLander implements LandingQueue {
     private final SimulatedLog log;
     private final Lander lander;
 
-    SimulatedLander(SimulatedCluster cluster, CoordinatorHost host, InstantSource wallClock) {
+    SimulatedLander(SimulatedCluster cluster, CoordinatorHost host, QueueName queue, InstantSource wallClock) {
         coroutine = new Coroutine(host.getProcess());
-        service = host.controller.getQueueService();
+        service = host.controller.getQueueService().forQueue(queue);
         store = host.store;
         log = host.log;
         lander = new Lander(
                 this,
-                new SimulatedRepository(cluster, host.getProcess(), coroutine),
+                new SimulatedRepository(cluster, queue, host.getProcess(), coroutine),
                 wallClock,
                 Duration.ZERO,
                 LandingCheck.NONE,
                 LandingGuard.NONE,
-                () -> Long.toHexString(cluster.environment.random.nextLong()));
+                () -> OWNER.createIntentId(Long.toHexString(cluster.environment.random.nextLong())));
         coroutine.start(this::runSteps);
     }
 
     @Override
     public <T> T readState(LandingQueue.Reader<T> reader) {
-        return coroutine.awaitResult(service.readState(queue -> reader.readState(queue, store::findSubmission)));
+        return coroutine.awaitResult(
+                service.readQueue((queue, submissions) -> reader.readState(queue, submissions::findSubmission)));
     }
 
     @Override
@@ -55,9 +61,16 @@ final class SimulatedLander implements LandingQueue {
         coroutine.awaitResult(service.executeCommands(List.<Command>copyOf(commands)));
     }
 
+    @Override
+    public Stream<FinalChange> streamLandedChanges() {
+        return service.getHistory().streamLandedChanges();
+    }
+
     private void runSteps() {
         while (true) {
-            if (!log.isLeader() || !runStep()) {
+            if (!log.isLeader()
+                    || store.getView().getCluster().findQueue(service.getQueueName()) == null
+                    || !runStep()) {
                 coroutine.awaitDelay(RETRY_DELAY_MS);
             }
         }

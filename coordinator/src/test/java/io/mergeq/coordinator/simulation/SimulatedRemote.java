@@ -2,12 +2,14 @@ package io.mergeq.coordinator.simulation;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.LandingIntent;
 import io.mergeq.git.landing.IntentOutcome;
 import io.mergeq.git.landing.RemoteRefs;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +30,15 @@ final class SimulatedRemote {
         /** A push takes effect long after its sender's timeout. */
         LATE_PUSH,
         LOST_PUSH_RESPONSE,
-        DECLINED_PUSH
+        DECLINED_PUSH,
+        /** The remote fails over to a replica that lacks the latest pushes. */
+        ROLLBACK,
+        /** A mirror answers reads with earlier refs. */
+        LAGGING_READ,
+        /** A worker's mirror lacks the commit of a build. */
+        MISSING_COMMIT,
+        REPAIRED_ROLLBACK,
+        ACCEPTED_LOSS
     }
 
     /** {@code change} is null for a direct push and for the first commit. */
@@ -37,9 +47,26 @@ final class SimulatedRemote {
     final SimulatedProcess process;
     final Set<Fault> coverage = EnumSet.noneOf(Fault.class);
 
+    /** The tips that the operator has asked the coordinators to push again. */
+    final Set<String> requestedRepairs = new HashSet<>();
+
+    /** The commits whose loss the operator has accepted. */
+    final Set<Commit> acceptedLosses = new HashSet<>();
+
+    /** The tips that the coordinators have pushed again. */
+    final Set<String> pushedRepairs = new HashSet<>();
+
     private final Environment environment;
     private final Map<String, Commit> commits = new HashMap<>();
-    private Consumer<Commit> landingListener = commit -> {};
+    private Consumer<List<Commit>> landingListener = commit -> {};
+
+    /** Every state of the refs that a replica may have, oldest first. */
+    private final List<RemoteRefs> history = new ArrayList<>();
+
+    /** These do not land again after a rollback, although a real remote would allow it. See journal/remote-rollback.md. */
+    private final Set<String> decidedIntentIds = new HashSet<>();
+
+    private int mirrorLag;
     private String tip;
     private String fence = "";
     private long faultsEndAtMs;
@@ -48,14 +75,15 @@ final class SimulatedRemote {
         this.environment = environment;
         process = new SimulatedProcess(environment, "remote");
         tip = createCommit(null, null, List.of(), 0);
+        history.add(getRefs());
     }
 
-    /** Calls {@code listener} just before each commit of an intent reaches the mainline. */
-    void setLandingListener(Consumer<Commit> listener) {
+    /** Calls {@code listener} just before the commits of an intent reach the mainline. */
+    void setLandingListener(Consumer<List<Commit>> listener) {
         landingListener = listener;
     }
 
-    /** Schedules direct pushes and outages, and makes pushes unreliable, for {@code durationMs}. */
+    /** Schedules direct pushes, outages, rollbacks and lags, and makes pushes unreliable, for {@code durationMs}. */
     void scheduleFaults(long durationMs) {
         SplittableRandom random = environment.random;
         faultsEndAtMs = environment.getNowMs() + durationMs;
@@ -66,6 +94,53 @@ final class SimulatedRemote {
                     recordFault(Fault.OUTAGE);
                     process.pause(environment.drawDurationMs(1_000, 60_000));
                 }));
+        random.longs(random.nextInt(3), 0, durationMs)
+                .forEach(delayMs -> environment.scheduleEvent(delayMs, this::rollBackRefs));
+        random.longs(random.nextInt(3), 0, durationMs).forEach(delayMs -> {
+            environment.scheduleEvent(delayMs, () -> mirrorLag = random.nextInt(1, 4));
+            environment.scheduleEvent(
+                    Math.min(durationMs, delayMs + environment.drawDurationMs(1_000, 60_000)), () -> mirrorLag = 0);
+        });
+    }
+
+    /** Returns the refs that a read gets. While the mirror lags, it answers every second read on average. */
+    RemoteRefs readRefs() {
+        if (mirrorLag == 0 || history.size() == 1 || environment.drawBoolean(0.5)) {
+            return getRefs();
+        }
+        recordFault(Fault.LAGGING_READ);
+        return history.get(Math.max(0, history.size() - 1 - mirrorLag));
+    }
+
+    /** Returns whether a worker can fetch the mainline commit {@code id}. */
+    boolean servesCommit(String id) {
+        boolean isServed = reachesCommit(readRefs().tip(), id);
+        if (!isServed) {
+            recordFault(Fault.MISSING_COMMIT);
+        }
+        return isServed;
+    }
+
+    boolean reachesCommit(String tipId, String id) {
+        return listCommits(null, tipId).contains(commits.get(id));
+    }
+
+    /** Returns the commits of {@code tipId} that {@code otherTipId} lacks, oldest first. */
+    List<Commit> listExclusiveCommits(String tipId, String otherTipId) {
+        Set<Commit> otherCommits = Set.copyOf(listCommits(null, otherTipId));
+        return listCommits(null, tipId).stream()
+                .filter(commit -> !otherCommits.contains(commit))
+                .toList();
+    }
+
+    private void rollBackRefs() {
+        int keptCount = Math.max(1, history.size() - environment.random.nextInt(1, 6));
+        if (keptCount < history.size()) {
+            recordFault(Fault.ROLLBACK);
+            history.subList(keptCount, history.size()).clear();
+            tip = history.get(keptCount - 1).tip();
+            fence = history.get(keptCount - 1).fence();
+        }
     }
 
     RemoteRefs getRefs() {
@@ -111,21 +186,37 @@ final class SimulatedRemote {
 
     /** Moves the mainline and the fence. A hook declines about one change in 25. */
     IntentOutcome.Kind landIntent(LandingIntent intent, String newFence) {
-        if (intent.getChanges().stream().anyMatch(change -> change.value().hashCode() % 25 == 0)) {
+        boolean isRepair = intent.getChanges().equals(List.of(ChangeId.MAINLINE));
+        if (!isRepair
+                && intent.getChanges().stream()
+                        .anyMatch(change -> change.value().hashCode() % 25 == 0)) {
             recordFault(Fault.DECLINED_PUSH);
             return IntentOutcome.Kind.DECLINED;
         }
-        if (!tip.equals(intent.baseCommit()) || !replaceFence(intent.expectedFence(), newFence)) {
+        if (decidedIntentIds.contains(intent.id())
+                || !tip.equals(intent.baseCommit())
+                || !replaceFence(intent, newFence)) {
             return IntentOutcome.Kind.REMOTE_ERROR;
         }
-        listCommits(tip, intent.getTipCommit()).forEach(landingListener);
+        if (isRepair) {
+            recordFault(Fault.REPAIRED_ROLLBACK);
+            pushedRepairs.add(intent.getTipCommit());
+        } else {
+            landingListener.accept(listCommits(tip, intent.getTipCommit()));
+        }
         tip = intent.getTipCommit();
+        history.add(getRefs());
         return IntentOutcome.Kind.LANDED;
     }
 
-    boolean replaceFence(String expectedFence, String newFence) {
-        boolean matches = fence.equals(expectedFence);
+    boolean abandonIntent(LandingIntent intent, String newFence) {
+        return replaceFence(intent, newFence) && history.add(getRefs());
+    }
+
+    private boolean replaceFence(LandingIntent intent, String newFence) {
+        boolean matches = fence.equals(intent.expectedFence());
         if (matches) {
+            decidedIntentIds.add(intent.id());
             environment.recordTrace("the fence is now " + newFence);
             fence = newFence;
         }
@@ -135,6 +226,7 @@ final class SimulatedRemote {
     private void pushDirectly() {
         List<String> targets = List.of("t" + environment.random.nextInt(8));
         tip = createCommit(tip, null, targets, environment.getNowMs());
+        history.add(getRefs());
         environment.recordTrace("pushed " + tip + " directly, on " + targets);
     }
 
@@ -146,7 +238,7 @@ final class SimulatedRemote {
         return occurs;
     }
 
-    private void recordFault(Fault fault) {
+    void recordFault(Fault fault) {
         environment.recordTrace(fault + " on the remote");
         coverage.add(fault);
     }

@@ -2,19 +2,23 @@ package io.mergeq.coordinator.simulation;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.mergeq.api.ApiJson;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.QueueView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** One seeded run: requests and faults, then a healed cluster that must finish every change and return every slot. */
 final class Simulation {
@@ -22,7 +26,14 @@ final class Simulation {
     private static final long COMPLETION_TIMEOUT_MS = 3_600_000;
 
     /** The summary of a run. Equal seeds give equal results. */
-    record Result(long logHash, long eventCount, int landedCount, int buildCount, Set<Enum<?>> coverage) {}
+    record Result(
+            long logHash,
+            long eventCount,
+            int landedCount,
+            int groupLandedCount,
+            long skippingBuildCount,
+            int buildCount,
+            Set<Enum<?>> coverage) {}
 
     private final Environment environment;
     private final SimulatedCluster cluster;
@@ -35,7 +46,11 @@ final class Simulation {
                 directory,
                 environment.drawElement(List.of(1, 3, 3, 3, 5)),
                 environment.random.nextInt(1, RandomWorkload.MAX_BUDGET),
-                mode != SimulationMode.NO_REPOSITORY);
+                mode == SimulationMode.QUEUES ? environment.drawBoolean(0.5) : mode != SimulationMode.NO_REPOSITORY,
+                environment.drawElement(SimulatedCluster.Planning.VARIANTS),
+                mode == SimulationMode.QUEUES
+                        ? List.of(QueueName.DEFAULT, new QueueName("tools"), new QueueName("release"))
+                        : List.of(QueueName.DEFAULT));
         if (mode == SimulationMode.JOBS) {
             cluster.requireJobs();
         }
@@ -78,18 +93,22 @@ final class Simulation {
 
     private Result runPhases() {
         environment.random.ints(environment.random.nextInt(2, 5), 1, 7).forEach(cluster::addWorker);
-        RandomWorkload workload = new RandomWorkload(cluster, client);
+        Map<QueueName, RandomWorkload> workloads =
+                Maps.toMap(cluster.queues, queue -> new RandomWorkload(cluster, client, queue));
         FaultInjector faults = new FaultInjector(cluster);
         // As in production, submissions are refused until the leader has read the remote.
         while (!isMainlineRecorded()) {
             verify(environment.getNowMs() < FAULT_PHASE_MS, "the mainline was not recorded");
+            Maps.filterKeys(workloads, queue -> cluster.monitor.findCommittedView(queue) == null)
+                    .values()
+                    .forEach(RandomWorkload::setQueue);
             environment.advanceTime(1_000);
         }
-        workload.scheduleRequests(FAULT_PHASE_MS);
+        workloads.values().forEach(workload -> workload.scheduleRequests(FAULT_PHASE_MS));
         faults.scheduleFaults(FAULT_PHASE_MS);
         environment.advanceTime(FAULT_PHASE_MS);
-        while (!isFinished() && environment.getNowMs() < COMPLETION_TIMEOUT_MS) {
-            workload.resetControls();
+        while (!isFinished() && environment.getNowMs() < COMPLETION_TIMEOUT_MS * cluster.queues.size()) {
+            workloads.values().forEach(RandomWorkload::resetControls);
             environment.advanceTime(5_000);
         }
         List<QueueStore> replicas =
@@ -104,16 +123,32 @@ final class Simulation {
                 monitor.computeLogHash(),
                 environment.getEventCount(),
                 monitor.observed.mainline.size(),
+                monitor.observed.countGroupLandings(),
+                monitor.observed.executions.values().stream()
+                        .filter(execution -> !execution.request.reusedTargets().isEmpty())
+                        .count(),
                 monitor.observed.executions.size(),
-                Sets.union(faults.coverage, cluster.remote == null ? Set.of() : cluster.remote.coverage));
+                Sets.union(
+                        faults.coverage,
+                        cluster.remotes.values().stream()
+                                .flatMap(remote -> remote.coverage.stream())
+                                .collect(Collectors.toSet())));
     }
 
     private boolean isMainlineRecorded() {
-        return cluster.remote == null
-                || cluster.remote
-                        .getRefs()
-                        .tip()
-                        .equals(cluster.monitor.getCommittedView().getMainline().getCommit());
+        return cluster.queues.stream().allMatch(name -> {
+            QueueView queue = cluster.monitor.findCommittedView(name);
+            SimulatedRemote remote = cluster.remotes.get(name);
+            return queue != null
+                    && (remote == null
+                            || remote.getRefs().tip().equals(queue.getMainline().getCommit()));
+        });
+    }
+
+    private static boolean isEmpty(QueueView queue) {
+        return queue.getPendingAndHeldChanges().isEmpty()
+                && queue.getLedger().getChargedBuilds().isEmpty()
+                && queue.getLedger().getRuns().isEmpty();
     }
 
     private boolean isFinished() {
@@ -121,9 +156,7 @@ final class Simulation {
         return environment.getNowMs() > cluster.monitor.observed.faultsEndAtMs
                 && client.isIdle()
                 && isMainlineRecorded()
-                && queue.getPendingAndHeldChanges().isEmpty()
-                && queue.getLedger().getChargedBuilds().isEmpty()
-                && queue.getLedger().getJobRuns().isEmpty()
+                && queue.getCluster().getQueues().stream().allMatch(Simulation::isEmpty)
                 && queue.getLedger().getSessions().size() == cluster.workers.size()
                 && queue.getLedger().getSessions().stream().noneMatch(WorkerSession::suspected)
                 && cluster.getCoordinators().stream()

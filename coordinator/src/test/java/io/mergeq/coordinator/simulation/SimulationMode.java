@@ -5,5 +5,7 @@ enum SimulationMode {
     NO_REPOSITORY,
     GIT,
     /** A repository that requires {@link SimulatedJobs}. */
-    JOBS
+    JOBS,
+    /** Three queues. The seed decides whether each has its own repository, or none has one. */
+    QUEUES
 }

@@ -18,6 +18,11 @@ class SimulationTest {
                 .containsAll(List.of(DispatchStep.values()));
         assertThat(results.stream().mapToInt(Simulation.Result::landedCount).sum())
                 .isGreaterThan(1_000);
+        assertThat(results.stream()
+                        .mapToInt(Simulation.Result::groupLandedCount)
+                        .sum())
+                .isGreaterThan(10);
+        assertThat(results).anyMatch(result -> result.skippingBuildCount() > 0);
     }
 
     @Test
@@ -28,6 +33,11 @@ class SimulationTest {
                 .containsAll(List.of(SimulatedRemote.Fault.values()));
         assertThat(results.stream().mapToInt(Simulation.Result::landedCount).sum())
                 .isGreaterThan(400);
+        assertThat(results.stream()
+                        .mapToInt(Simulation.Result::groupLandedCount)
+                        .sum())
+                .isGreaterThan(10);
+        assertThat(results).anyMatch(result -> result.skippingBuildCount() > 0);
     }
 
     @Test
@@ -36,6 +46,11 @@ class SimulationTest {
 
         assertThat(results.stream().mapToInt(Simulation.Result::landedCount).sum())
                 .isGreaterThan(400);
+        assertThat(results.stream()
+                        .mapToInt(Simulation.Result::groupLandedCount)
+                        .sum())
+                .isGreaterThan(10);
+        assertThat(results).anyMatch(result -> result.skippingBuildCount() > 0);
     }
 
     @ParameterizedTest

@@ -2,10 +2,11 @@ package io.mergeq.coordinator.simulation;
 
 import static com.google.common.base.Verify.verify;
 
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.worker.ActivityRecorder;
 import io.mergeq.worker.SimulatedExecutor;
 import io.mergeq.worker.Worker;
@@ -60,12 +61,20 @@ final class WorkerHost implements Host, ActivityRecorder {
                         environment.random,
                         new SimulatedTransport(cluster, process),
                         (request, deadlineMs, onStopped) -> executor.startBuild(
-                                cluster.remote == null ? request : GitPayloads.unwrapRequest(request),
+                                cluster.remotes.isEmpty() ? request : GitPayloads.unwrapRequest(request),
                                 deadlineMs,
-                                onStopped),
+                                canFetch(request)
+                                        ? onStopped
+                                        : report -> onStopped.accept(BuildReport.of(BuildResult.CANCELLED))),
                         this,
                         this::createSessionId));
         process.execute(() -> worker.start(storedSessions));
+    }
+
+    /** A real worker reports a build whose commit it cannot fetch as cancelled. */
+    private boolean canFetch(BuildRequest request) {
+        return cluster.remotes.isEmpty()
+                || cluster.remotes.get(request.source().queue()).servesCommit(request.mainlineCommit());
     }
 
     void requestShutdown() {

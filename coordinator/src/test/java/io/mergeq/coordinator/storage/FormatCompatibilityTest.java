@@ -43,7 +43,8 @@ class FormatCompatibilityTest {
             assertThat(HistoryContent.readContent(actual)).isEqualTo(HistoryContent.readContent(expected));
             assertThat(actual.getView().findPendingChange(SampleLog.createId(3)).isUrgent())
                     .isTrue();
-            assertThat(actual.getView().getLedger().getDrainedWorkers()).containsExactly("worker-1");
+            assertThat(actual.getView().getLedger().getCluster().getDrainedWorkers())
+                    .containsExactly("worker-1");
         }
     }
 

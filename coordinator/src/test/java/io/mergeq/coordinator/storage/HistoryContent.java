@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.storage;
 
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.FinalChange;
 import java.util.List;
 
 /** Everything that a {@link HistoryReader} lists, for comparing two stores. */

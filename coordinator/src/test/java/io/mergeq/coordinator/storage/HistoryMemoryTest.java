@@ -2,13 +2,14 @@ package io.mergeq.coordinator.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.Transition;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.Verdict;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,7 +33,8 @@ class HistoryMemoryTest {
         for (int index = 0; index < CHANGE_COUNT; index++) {
             ChangeSpec spec = new ChangeSpec(SampleLog.createId(index), "author", "", List.of(LARGE_TARGET), 1, null);
             ChangeOutcome outcome = new ChangeOutcome(spec, index, 0, 0, new Verdict.Cancelled("author"), List.of());
-            buffer.addChange(new FinalChange(outcome, new Payload("test", "", List.of()), "author", ""));
+            buffer.addChange(
+                    new FinalChange(outcome, new Payload("test", "", List.of()), "author", "", QueueName.DEFAULT));
             buffer.appendEvents(new Transition(0, List.of(new QueueEvent.ChangeResolved(outcome)), null));
         }
     }

@@ -3,12 +3,13 @@ package io.mergeq.coordinator.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.protocol.storage.CommandBatch;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,8 +71,8 @@ class HistoryReaderTest {
             for (Transition transition : SampleLog.applyEntries(store, SampleLog.createEntries(40))) {
                 transition
                         .events()
-                        .forEach(event ->
-                                expected.add(new LoggedEvent(expected.size() + 1L, transition.timeMs(), event)));
+                        .forEach(event -> expected.add(
+                                new LoggedEvent(expected.size() + 1L, transition.timeMs(), QueueName.DEFAULT, event)));
             }
             HistoryReader history = store.getHistory();
             List<LoggedEvent> actual = new ArrayList<>();

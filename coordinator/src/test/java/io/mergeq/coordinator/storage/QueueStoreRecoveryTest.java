@@ -3,9 +3,9 @@ package io.mergeq.coordinator.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
+import io.mergeq.core.event.Transition;
 import io.mergeq.protocol.storage.CommandBatch;
 import io.mergeq.protocol.storage.StoredFormatException;
 import java.io.IOException;

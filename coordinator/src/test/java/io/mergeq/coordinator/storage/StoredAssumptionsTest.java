@@ -2,17 +2,18 @@ package io.mergeq.coordinator.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.Submission;
 import io.mergeq.protocol.storage.CommandBatch;
 import io.mergeq.protocol.storage.EventCodec;
 import java.nio.file.Path;
@@ -50,7 +51,7 @@ class StoredAssumptionsTest {
                     .getRunningBuilds()
                     .get(0)
                     .getSpec();
-            assertThat(EventCodec.encodeEvent(0, new QueueEvent.BuildFunded(build, List.of())))
+            assertThat(EventCodec.encodeEvent(0, QueueName.DEFAULT, new QueueEvent.BuildFunded(build, List.of())))
                     .hasSizeLessThan(200);
 
             expectedIds.subList(0, 10).forEach(id -> applyCommand(store, new Command.CancelChange(id, "admin", true)));

@@ -8,9 +8,10 @@ import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.QueueName;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,11 +34,14 @@ class IntentSearchTest {
     void findsIntentAtEveryOffsetOfSeveralPages() throws CursorExpiredException {
         LandingIntent expected = appendIntent("first");
         for (int index = 0; index < 250; index++) {
-            assertThat(IntentSearch.findIntent(history, "first")).contains(expected);
+            assertThat(IntentSearch.findIntent(history, QueueName.DEFAULT, "first"))
+                    .contains(expected);
             appendIntent("commit" + index);
         }
-        assertThat(IntentSearch.findIntent(history, "commit149")).isPresent();
-        assertThat(IntentSearch.findIntent(history, "unknown")).isEmpty();
+        assertThat(IntentSearch.findIntent(history, QueueName.DEFAULT, "commit149"))
+                .isPresent();
+        assertThat(IntentSearch.findIntent(history, QueueName.DEFAULT, "unknown"))
+                .isEmpty();
     }
 
     @Test
@@ -46,7 +50,7 @@ class IntentSearchTest {
         appendEvent(new MainlineEvent.MainlineUpdated(
                 new MainlineUpdate("first", "direct", false, List.of(), false, List.of(), List.of())));
 
-        assertThat(IntentSearch.findIntent(history, "first")).isEmpty();
+        assertThat(IntentSearch.findIntent(history, QueueName.DEFAULT, "first")).isEmpty();
     }
 
     private LandingIntent appendIntent(String commit) {
@@ -57,6 +61,6 @@ class IntentSearchTest {
     }
 
     private void appendEvent(QueueEvent event) {
-        events.add(new LoggedEvent(events.size() + 1L, 0, event));
+        events.add(new LoggedEvent(events.size() + 1L, 0, QueueName.DEFAULT, event));
     }
 }

@@ -6,31 +6,35 @@ import static io.mergeq.core.command.Rejection.Reason.NO_FREE_SLOT;
 import static io.mergeq.core.command.Rejection.Reason.UNKNOWN_CHANGE;
 import static io.mergeq.core.command.Rejection.Reason.UNKNOWN_WORKER;
 
-import io.mergeq.core.Internal;
-import io.mergeq.core.QueueState;
-import io.mergeq.core.RulesVersion;
+import io.mergeq.core.builds.BuildManager;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.AttributionCommandVisitor;
 import io.mergeq.core.command.CommandRejectedException;
 import io.mergeq.core.event.AttributionEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildManager;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.ledger.JobLedger;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.mainline.HoldReason;
-import io.mergeq.core.mainline.QueueMode;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.TargetSet;
-import io.mergeq.core.queue.Verdict;
-import io.mergeq.core.queue.VerdictManager;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.CancelReason;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.Fault;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.Internal;
+import io.mergeq.core.model.Outage;
+import io.mergeq.core.model.QueueMode;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.TargetSet;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.AttributionState;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.JobLedger;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueState;
+import io.mergeq.core.state.SlotLedger;
+import io.mergeq.core.verdicts.VerdictManager;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +47,7 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
     private final BuildManager builds;
     private final VerdictManager verdicts;
     private final MainlineHealthManager mainlineHealth;
+    private final FailureDecisions decisions;
 
     public AttributionManager(QueueState state, BuildManager builds, VerdictManager verdicts) {
         this.state = state;
@@ -50,6 +55,7 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
         this.builds = builds;
         this.verdicts = verdicts;
         this.mainlineHealth = new MainlineHealthManager(state, verdicts);
+        this.decisions = new FailureDecisions(state, verdicts);
     }
 
     @Override
@@ -70,18 +76,20 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
                         build.getId(),
                         command.purpose(),
                         session.workerName(),
-                        state.timeMs,
-                        build.getHead().getSpec().targets(),
+                        state.getTimeMs(),
+                        build.getTargets(),
                         command.trigger(),
                         command.job(),
-                        state.rulesVersion >= RulesVersion.V4 && session.id().isJobSession(),
+                        state.getRules().evidenceRules().recordsCheckExecutor()
+                                && session.id().isJobSession(),
                         0));
     }
 
     @Override
     public void visit(AttributionCommand.FundConfirmation command) throws CommandRejectedException {
         PendingChange change = state.requirePendingChange(command.change());
-        if (!change.isFailureDeferred() && command.prerequisites().isEmpty()) {
+        if (!change.isFailureDeferred()
+                && (command.isHedge() || command.prerequisites().isEmpty())) {
             throw new CommandRejectedException(INSUFFICIENT_EVIDENCE, "change " + change + " has no deferred failure");
         }
         if (state.ledger.isFundingPaused()) {
@@ -94,7 +102,9 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
                     INVALID_ARGUMENT, "change " + change + " does not require job " + command.job());
         }
         WorkerSession session = requireFreeSlot(command.session(), command.job(), /* isWorkerTest= */ false);
-        if (command.prerequisites().isEmpty()) {
+        if (command.isHedge()) {
+            builds.hedgeConfirmation(change, session, command.job());
+        } else if (command.prerequisites().isEmpty()) {
             builds.fundConfirmation(change, session, command.job());
         } else {
             builds.fundTrial(change, command.prerequisites(), session, command.job());
@@ -103,7 +113,18 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
 
     @Override
     public void visit(AttributionCommand.ReviewFailure command) throws CommandRejectedException {
-        verdicts.reviewFailure(state.requirePendingChange(command.change()));
+        verdicts.getFailureRules().reviewFailure(verdicts, state.requirePendingChange(command.change()));
+    }
+
+    @Override
+    public void visit(AttributionCommand.DecideFailure command) throws CommandRejectedException {
+        state.requireUndecidedChange(command.change());
+        decisions.applyDecision(state.requirePendingChange(command.change()), command.decision());
+    }
+
+    @Override
+    public void visit(AttributionCommand.RetainChecks command) throws CommandRejectedException {
+        decisions.retainChecks(state.requirePendingChange(command.change()), command.checks());
     }
 
     @Override
@@ -139,11 +160,12 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
             throw new CommandRejectedException(UNKNOWN_WORKER, "worker " + name + " has no open session");
         }
         List<String> targets = TargetSet.of(command.targets()).toList();
-        Fault fault = new Fault(targets, command.trigger(), command.build(), name, state.timeMs, 0, command.job());
+        Fault fault = new Fault(targets, command.trigger(), command.build(), name, state.getTimeMs(), 0, command.job());
         String key = fault.getWorkerKey();
         if (attribution.quarantines.putIfAbsent(key, fault) == null) {
             state.ledger.setWorkerQuarantined(key, true);
             state.events.add(new AttributionEvent.WorkerQuarantined(key, command.build()));
+            builds.getPasses().voidWorkerPasses(key);
         }
     }
 
@@ -167,6 +189,7 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
     @Override
     public void visit(AttributionCommand.DeclareMainlineFault command) throws CommandRejectedException {
         mainlineHealth.declareFault(command.check(), command.isBreakage());
+        builds.getPasses().voidBrokenPasses();
     }
 
     @Override
@@ -186,7 +209,7 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
             verdicts.getHolds().retryChange(change);
             return;
         }
-        if (state.timeMs - change.getHoldHistory().heldAtMs()
+        if (state.getTimeMs() - change.getHoldHistory().heldAtMs()
                 < AttributionCommand.RetryHeldChange.REWRITE_CONFLICT_DELAY_MS) {
             throw new CommandRejectedException(
                     INVALID_ARGUMENT, "the rewrite conflict of change " + change + " may still end");
@@ -194,6 +217,16 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
         // It may merge although it contains removed commits, so it must not be built.
         String message = "a force-push removed content that it builds on; rebase it and submit it again";
         verdicts.resolveChange(change, new Verdict.Failed(FailureReason.MERGE_CONFLICT, message, null, null, null));
+    }
+
+    @Override
+    public void visit(AttributionCommand.DecideOvertaking command) throws CommandRejectedException {
+        verdicts.getOrder().decideOvertaking(state.requirePendingChange(command.change()), command.isAllowed());
+    }
+
+    @Override
+    public void visit(AttributionCommand.ShortenReturns command) {
+        verdicts.getOrder().shortenReturns();
     }
 
     @Override
@@ -209,6 +242,7 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
         attribution.passFundingTimesMsByJob.clear();
         attribution.failedChecks.clear();
         attribution.passedChecks.clear();
+        state.getPendingAndHeldChanges().forEach(change -> change.retainedChecks = List.of());
         Fault fault = attribution.mainlineFault;
         if (fault != null) {
             attribution.mainlineFault =
@@ -235,12 +269,19 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
     private WorkerSession requireFreeSlot(SessionId id, @Nullable String job, boolean isWorkerTest)
             throws CommandRejectedException {
         SlotLedger ledger = state.ledger;
+        RequiredJob requiredJob = ledger.getJobs().findJob(job);
+        if (id.equals(SessionId.NONE)
+                && requiredJob != null
+                && requiredJob.runsOnTeamCi()
+                && ledger.countUnusedBudget() > 0) {
+            return WorkerSession.TEAM_CI;
+        }
         WorkerSession session = ledger.findSession(id);
         if (session == null
                 || ledger.countUnusedBudget() == 0
-                || ledger.countFreeSlots(session) == 0
+                || ledger.getCluster().countFreeSlots(session) == 0
                 || !(isWorkerTest
-                        ? ledger.acceptsChecks(session) && ledger.hasLabels(session, job)
+                        ? ledger.getCluster().acceptsChecks(session) && ledger.canRunJob(session, job)
                         : ledger.acceptsJob(session, job))) {
             throw new CommandRejectedException(NO_FREE_SLOT, "session " + id + " cannot take a build");
         }

@@ -1,30 +1,27 @@
 package io.mergeq.core.attribution;
 
-import io.mergeq.core.Internal;
-import io.mergeq.core.QueueState;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.TargetSet;
-import io.mergeq.core.queue.VerdictManager;
-import java.util.ArrayList;
-import java.util.Iterator;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.CancelReason;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.DirectPush;
+import io.mergeq.core.model.FailedCheck;
+import io.mergeq.core.model.Internal;
+import io.mergeq.core.model.TargetSet;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.AttributionState;
+import io.mergeq.core.state.AttributionView;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueState;
+import io.mergeq.core.verdicts.VerdictManager;
 import java.util.List;
 
-/** Records the results and direct pushes that {@link FailureConfirmation} and the leader read. It takes no action itself. */
+/** Records the results and direct pushes that the leader reads. It takes no action itself. */
 @Internal
 public final class EvidenceRecorder implements Attributor {
-    /** The limit on the passed checks and on the failed ones. A failure whose check has been dropped gets another. */
-    private static final int MAX_FINISHED_CHECKS = 64;
-
-    /** The most passed checks that are kept although newer ones are dropped. */
-    private static final int MAX_RESERVED_CHECKS = 32;
-
     private static final int MAX_DIRECT_PUSHES = 16;
 
     private final QueueState state;
@@ -44,28 +41,27 @@ public final class EvidenceRecorder implements Attributor {
             recordPass(build);
             if (check != null) {
                 recordPassedCheck(
-                        state.rulesVersion >= RulesVersion.V4 ? check.withPass(build.getSpec(), state.timeMs) : check);
+                        state.getRules().evidenceRules().recordsCheckExecutor()
+                                ? check.withPass(build.getSpec(), state.getTimeMs())
+                                : check);
                 attribution.failedChecks.removeIf(failure -> failure.isSupersededBy(check));
             }
         } else if (check != null
                 && check.purpose() != AttributionCheck.Purpose.WORKER_TEST
+                && check.purpose() != AttributionCheck.Purpose.CI_TEST
                 && build.getRecord().cancelReason() != CancelReason.INVALIDATED
                 && (isWorkerError || BuildFailure.hasFailedCommand(build))) {
             recordFailedCheck(build, check);
         }
     }
 
-    /** Forgets a worker without a session. Its name may never return, and a restart may be its repair. */
     @Override
-    public void recordSessionClosed(String workerName) {
-        if (state.ledger.getSessions().stream()
-                .noneMatch(session -> session.workerName().equals(workerName))) {
-            forgetWorker(workerName);
-            state.ledger
-                    .getJobs()
-                    .getRequiredJobs()
-                    .forEach(job -> forgetWorker(WorkerSession.createWorkerKey(workerName, job.name())));
-        }
+    public void forgetWorker(String workerName) {
+        forgetWorkerKey(workerName);
+        state.ledger
+                .getJobs()
+                .getRequiredJobs()
+                .forEach(job -> forgetWorkerKey(WorkerSession.createWorkerKey(workerName, job.name())));
     }
 
     /** A push joins the previous one unless a running check builds that one alone. */
@@ -82,13 +78,14 @@ public final class EvidenceRecorder implements Attributor {
         if (pushes.size() >= MAX_DIRECT_PUSHES
                 || (!pushes.isEmpty()
                         && attribution.runningChecks.values().stream()
-                                .noneMatch(
-                                        check -> pushes.get(pushes.size() - 1).isBuiltBy(check, state.rulesVersion)))) {
+                                .noneMatch(check -> state.getRules()
+                                        .evidenceRules()
+                                        .buildsPush(check, pushes.get(pushes.size() - 1))))) {
             DirectPush previous = pushes.remove(pushes.size() - 1);
             pushedTargets.addAll(previous.targets());
             nextSequence = previous.nextSequence();
         }
-        pushes.add(new DirectPush(pushedTargets.toList(), new BuildId(state.nextBuildId), nextSequence));
+        pushes.add(new DirectPush(pushedTargets.toList(), new BuildId(state.cluster.nextBuildId), nextSequence));
     }
 
     @Override
@@ -101,14 +98,14 @@ public final class EvidenceRecorder implements Attributor {
         verdicts.evaluateScheduledChanges();
     }
 
-    private void forgetWorker(String workerKey) {
+    private void forgetWorkerKey(String workerKey) {
         AttributionManager.reinstateWorker(state, workerKey);
         attribution.workers.remove(workerKey);
     }
 
     private void recordPass(Build pass) {
-        attribution.recordPassTiming(pass.getRecord());
-        pass.getHead().deferredFailure = null;
+        verdicts.getFailureRules().recordPass(pass.getRecord());
+        pass.getMembers().forEach(member -> member.deferredFailure = null);
         attribution.recordWorkerPass(pass.getSpec().getWorkerKey(), pass.getId());
     }
 
@@ -116,7 +113,7 @@ public final class EvidenceRecorder implements Attributor {
         List<String> namedTargets = build.getRecord().failedTargets().stream()
                 .filter(check::coversTarget)
                 .toList();
-        boolean isTimeout = state.rulesVersion >= RulesVersion.V4
+        boolean isTimeout = state.getRules().evidenceRules().distinguishesTimeouts()
                 && namedTargets.isEmpty()
                 && build.getRecord().isTimeout();
         if (isTimeout && mayBeTooLarge(check)) {
@@ -129,7 +126,7 @@ public final class EvidenceRecorder implements Attributor {
                 isTimeout && check.coversTarget(ChangeSpec.ALL_TARGETS));
         if (attribution.passedChecks.stream().noneMatch(failure::isSupersededBy)) {
             attribution.failedChecks.addLast(failure);
-            if (attribution.failedChecks.size() > MAX_FINISHED_CHECKS) {
+            if (attribution.failedChecks.size() > AttributionView.MAX_FINISHED_CHECKS) {
                 attribution.failedChecks.removeFirst();
             }
         }
@@ -145,26 +142,10 @@ public final class EvidenceRecorder implements Attributor {
                         && check.coversTarget(ChangeSpec.ALL_TARGETS));
     }
 
-    /** Beyond the limit, drops the oldest check that is not the first to cover a deferred failure, whose confirming build may be long. */
     private void recordPassedCheck(AttributionCheck check) {
         attribution.passedChecks.addLast(check);
-        if (attribution.passedChecks.size() <= MAX_FINISHED_CHECKS) {
-            return;
-        }
-        List<BuildFailure> uncoveredFailures = new ArrayList<>();
-        for (PendingChange change : state.graph.getChanges()) {
-            if (change.isFailureDeferred()) {
-                uncoveredFailures.addAll(BuildFailure.listFailures(change));
-            }
-        }
-        Iterator<AttributionCheck> checks = attribution.passedChecks.iterator();
-        for (int keptCount = 0; ; keptCount++) {
-            AttributionCheck candidate = checks.next();
-            if (keptCount == MAX_RESERVED_CHECKS
-                    || !uncoveredFailures.removeIf(failure -> failure.isCoveredBy(candidate))) {
-                checks.remove();
-                return;
-            }
+        if (attribution.passedChecks.size() > AttributionView.MAX_FINISHED_CHECKS) {
+            verdicts.getFailureRules().dropPassedCheck();
         }
     }
 }

@@ -2,20 +2,23 @@ package io.mergeq.core.attribution;
 
 import static io.mergeq.core.command.Rejection.Reason.INSUFFICIENT_EVIDENCE;
 
-import io.mergeq.core.QueueState;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.CommandRejectedException;
 import io.mergeq.core.event.MainlineEvent;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.mainline.HoldReason;
-import io.mergeq.core.mainline.MainlineBreakage;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.HoldManager;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.RetryOrder;
-import io.mergeq.core.queue.TargetSet;
-import io.mergeq.core.queue.VerdictManager;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.DirectPush;
+import io.mergeq.core.model.FailedCheck;
+import io.mergeq.core.model.Fault;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.MainlineBreakage;
+import io.mergeq.core.model.TargetSet;
+import io.mergeq.core.state.AttributionState;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueState;
+import io.mergeq.core.state.VerdictRules;
+import io.mergeq.core.verdicts.HoldManager;
+import io.mergeq.core.verdicts.VerdictManager;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -35,13 +38,13 @@ final class MainlineHealthManager {
     private final QueueState state;
     private final AttributionState attribution;
     private final HoldManager holds;
-    private final RetryOrder retries;
+    private final VerdictManager verdicts;
 
     MainlineHealthManager(QueueState state, VerdictManager verdicts) {
         this.state = state;
         this.attribution = state.attribution;
         this.holds = verdicts.getHolds();
-        this.retries = new RetryOrder(state, verdicts);
+        this.verdicts = verdicts;
     }
 
     void declareFault(BuildId checkId, boolean isBreakage) throws CommandRejectedException {
@@ -51,7 +54,7 @@ final class MainlineHealthManager {
                 .orElseThrow(() -> new CommandRejectedException(
                         INSUFFICIENT_EVIDENCE, "build " + checkId + " is no undeclared failed check"));
         attribution.failedChecks.remove(failure);
-        retries.admitFixes(failure);
+        verdicts.getFailureRules().admitFixes(verdicts, failure);
         Fault previousFault = attribution.mainlineFault;
         if (failure.isFullBuildTimeout()
                 && previousFault != null
@@ -62,7 +65,7 @@ final class MainlineHealthManager {
         boolean replacesTimeout = attribution.isFullBuildTimeout && !failure.isFullBuildTimeout();
         boolean becomesTimeout = !attribution.isFullBuildTimeout && failure.isFullBuildTimeout();
         Fault fault = extendFault(replacesTimeout ? null : previousFault, failure);
-        if (state.rulesVersion >= RulesVersion.V4
+        if (state.getRules().evidenceRules().tracksSeparateFailures()
                 && previousFault != null
                 && !replacesTimeout
                 && !failure.check()
@@ -80,14 +83,14 @@ final class MainlineHealthManager {
                 state.events.add(new MainlineEvent.MainlineBroken(breakage));
             }
         }
-        if (retries.holdOvertakingChanges()
+        if (verdicts.getFailureRules().holdOvertakingChanges(verdicts)
                 || (previous != null && (becomesTimeout || !previous.targets().equals(fault.targets())))) {
             holds.releaseRepairedChanges(change -> false);
         }
     }
 
     void holdChange(PendingChange change) throws CommandRejectedException {
-        if (change.isFailureDeferred() && state.getFailureConfirmation(change).mayBeSlowdown()) {
+        if (verdicts.getFailureRules().isSlowdown(change)) {
             holds.holdForSlowdown(change);
             return;
         }
@@ -106,11 +109,13 @@ final class MainlineHealthManager {
                 .findFirst()
                 .orElseThrow(() -> new CommandRejectedException(
                         INSUFFICIENT_EVIDENCE, "build " + checkId + " is no recently passed check"));
-        boolean reducesPush =
-                attribution.directPushes.stream().anyMatch(push -> push.isReducedBy(check, state.rulesVersion));
-        attribution.directPushes.replaceAll(push -> push.isReducedBy(check, state.rulesVersion)
-                ? new DirectPush(check.listUncoveredTargets(push.targets()), push.firstBuild(), push.nextSequence())
-                : push);
+        boolean reducesPush = attribution.directPushes.stream()
+                .anyMatch(push -> state.getRules().evidenceRules().reducesPush(check, push));
+        attribution.directPushes.replaceAll(
+                push -> state.getRules().evidenceRules().reducesPush(check, push)
+                        ? new DirectPush(
+                                check.listUncoveredTargets(push.targets()), push.firstBuild(), push.nextSequence())
+                        : push);
         boolean verifiesPush =
                 attribution.directPushes.removeIf(push -> push.targets().isEmpty());
         state.mainline.unverifiedTargets.clear();
@@ -120,11 +125,13 @@ final class MainlineHealthManager {
         if (verifiesPush || (previous != null && attribution.breakage == null)) {
             state.events.add(new MainlineEvent.MainlineVerified(checkId));
         }
-        if (retries.holdOvertakingChanges() || reducesPush || !Objects.equals(previous, attribution.breakage)) {
+        if (verdicts.getFailureRules().holdOvertakingChanges(verdicts)
+                || reducesPush
+                || !Objects.equals(previous, attribution.breakage)) {
             // Later direct pushes may keep the mainline unverified, which must not prolong the holds for earlier ones.
             holds.releaseRepairedChanges(change -> reducesPush
                     && isHeldForPush(change)
-                    && ((verifiesPush && mayVerifyHold(check, change))
+                    && ((verifiesPush && state.getRules().evidenceRules().mayVerifyHold(check, change))
                             || !state.mainline.unverifiedTargets.intersects(
                                     change.getSpec().targets())));
         }
@@ -132,7 +139,7 @@ final class MainlineHealthManager {
 
     private void reduceFault(AttributionCheck passedCheck) {
         Fault fault = attribution.mainlineFault;
-        if (fault != null && fault.isReducedBy(passedCheck, state)) {
+        if (fault != null && state.getRules().evidenceRules().reducesFault(passedCheck, fault, state)) {
             List<String> targets =
                     attribution.isFullBuildTimeout ? List.of() : passedCheck.listUncoveredTargets(fault.targets());
             attribution.isFullBuildTimeout = false;
@@ -150,14 +157,6 @@ final class MainlineHealthManager {
                 || change.holdReason == HoldReason.MAINLINE_UNVERIFIED;
     }
 
-    /** Returns false if {@code check} can only have verified another push than the one for which {@code change} is held. */
-    private boolean mayVerifyHold(AttributionCheck check, PendingChange change) {
-        return state.rulesVersion < RulesVersion.V4
-                || (check.fundedAtMs() >= change.getHoldHistory().heldAtMs()
-                        && TargetSet.intersectsSorted(
-                                check.targets(), change.getSpec().targets()));
-    }
-
     /** The targets of {@code previous} that a later check covers and does not name are no longer part of the fault. */
     private Fault extendFault(@Nullable Fault previous, FailedCheck failure) {
         AttributionCheck check = failure.check();
@@ -167,7 +166,7 @@ final class MainlineHealthManager {
                     check.trigger(),
                     check.build(),
                     check.workerName(),
-                    state.timeMs,
+                    state.getTimeMs(),
                     0,
                     check.job());
         }

@@ -1,4 +1,4 @@
-/** The evidence that a change needs to fail, and the validation of what the leader proposes about other causes of failures. */
+/** Records the evidence about workers, outages and the mainline, and applies what the leader concludes from it. */
 @NullMarked
 package io.mergeq.core.attribution;
 

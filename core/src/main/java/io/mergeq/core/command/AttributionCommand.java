@@ -1,33 +1,22 @@
 package io.mergeq.core.command;
 
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.attribution.AttributionCheck;
-import io.mergeq.core.attribution.FailedCheck;
-import io.mergeq.core.attribution.FailureConfirmation;
-import io.mergeq.core.attribution.Fault;
-import io.mergeq.core.attribution.Outage;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PrerequisiteTrial;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailedCheck;
+import io.mergeq.core.model.Fault;
+import io.mergeq.core.model.Outage;
+import io.mergeq.core.model.SessionId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What the leader proposes about failures that no change may have caused. Whatever it proposes, a change fails only
- * with the evidence that {@link FailureConfirmation} requires.
- */
+/** What the leader proposes about the causes of failed builds. */
 public sealed interface AttributionCommand extends Command.FailureCommand {
     <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X;
 
     @Override
     default <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
         visitor.visit(this);
-    }
-
-    @Override
-    default int getMinRulesVersion() {
-        return RulesVersion.V3;
     }
 
     /**
@@ -56,18 +45,19 @@ public sealed interface AttributionCommand extends Command.FailureCommand {
      * Charges a slot of {@code session} for a build that repeats the deferred failure of {@code change}, unless one runs.
      *
      * @param job the required job that {@code session} runs. The other jobs start once it has passed
-     * @param prerequisites if not empty, the build belongs to a {@link PrerequisiteTrial}, and includes only these dependencies
+     * @param prerequisites if not empty, the build belongs to a trial of possible prerequisites, and includes only these dependencies
+     * @param isHedge whether it joins the running confirmation of a change without dependencies. It then has no {@code prerequisites}
      */
     record FundConfirmation(
-            ChangeId change, SessionId session, @Nullable String job, List<ChangeId> prerequisites)
+            ChangeId change, SessionId session, @Nullable String job, List<ChangeId> prerequisites, boolean isHedge)
             implements AttributionCommand {
-        public FundConfirmation(ChangeId change, SessionId session, @Nullable String job) {
-            this(change, session, job, List.of());
+        public FundConfirmation(
+                ChangeId change, SessionId session, @Nullable String job, List<ChangeId> prerequisites) {
+            this(change, session, job, prerequisites, false);
         }
 
-        @Override
-        public int getMinRulesVersion() {
-            return prerequisites.isEmpty() ? RulesVersion.V3 : RulesVersion.V4;
+        public FundConfirmation(ChangeId change, SessionId session, @Nullable String job) {
+            this(change, session, job, List.of());
         }
 
         @Override
@@ -76,7 +66,26 @@ public sealed interface AttributionCommand extends Command.FailureCommand {
         }
     }
 
-    /** Fails {@code change} if its deferred failure is confirmed, and ends the deferral if the evidence for it is gone. */
+    /** Applies {@code decision} to the deferred failure of {@code change}, unless what it names is missing or outdated. */
+    record DecideFailure(ChangeId change, FailureDecision decision) implements AttributionCommand {
+
+        @Override
+        public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Keeps exactly these passed {@code checks} as evidence for {@code change}, also once newer checks have displaced them. */
+    record RetainChecks(ChangeId change, List<BuildId> checks) implements AttributionCommand {
+        public static final int MAX_CHECK_COUNT = 64;
+
+        @Override
+        public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Up to rules version 4, has the state machine decide the deferred failure of {@code change}. It has no effect later. */
     record ReviewFailure(ChangeId change) implements AttributionCommand {
         @Override
         public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
@@ -130,8 +139,8 @@ public sealed interface AttributionCommand extends Command.FailureCommand {
     }
 
     /**
-     * Holds a change that has no pass and affects a broken target, until that target is verified. From rules version 4 on it also
-     * holds a change for which {@link FailureConfirmation#mayBeSlowdown} is true, until it is retried.
+     * Holds a change that has no pass and affects a broken target, until that target is verified. Under rules version 4 it also
+     * stands for {@link FailureDecision.HoldForSlowdown}.
      */
     record HoldForMainline(ChangeId change) implements AttributionCommand {
         @Override
@@ -146,9 +155,28 @@ public sealed interface AttributionCommand extends Command.FailureCommand {
         public static final long REWRITE_CONFLICT_DELAY_MS = 24 * 3_600_000;
 
         @Override
-        public int getMinRulesVersion() {
-            return RulesVersion.V4;
+        public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
         }
+    }
+
+    /**
+     * Lets a change land ahead of the earlier conflicting changes that a fault of the mainline has displaced. If {@code isAllowed} is
+     * false, the change is built again, because its pass does not show that the fault spares it.
+     */
+    record DecideOvertaking(ChangeId change, boolean isAllowed) implements AttributionCommand {
+
+        @Override
+        public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /**
+     * Makes each change that a fault of the mainline has displaced return only ahead of the first later change on the fault's targets.
+     * The changes on other targets that it no longer passes keep their builds.
+     */
+    record ShortenReturns() implements AttributionCommand {
 
         @Override
         public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {

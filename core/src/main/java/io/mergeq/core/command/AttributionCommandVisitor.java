@@ -6,6 +6,10 @@ public interface AttributionCommandVisitor<X extends Exception> {
 
     void visit(AttributionCommand.FundConfirmation command) throws X;
 
+    void visit(AttributionCommand.DecideFailure command) throws X;
+
+    void visit(AttributionCommand.RetainChecks command) throws X;
+
     void visit(AttributionCommand.ReviewFailure command) throws X;
 
     void visit(AttributionCommand.DiscardBuilds command) throws X;
@@ -21,6 +25,10 @@ public interface AttributionCommandVisitor<X extends Exception> {
     void visit(AttributionCommand.HoldForMainline command) throws X;
 
     void visit(AttributionCommand.RetryHeldChange command) throws X;
+
+    void visit(AttributionCommand.DecideOvertaking command) throws X;
+
+    void visit(AttributionCommand.ShortenReturns command) throws X;
 
     void visit(AttributionCommand.VerifyMainline command) throws X;
 }

@@ -1,18 +1,23 @@
 package io.mergeq.core.command;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.attribution.AttributionView;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.JobClaim;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.BranchSubmission;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.BranchSubmission;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.CiBranch;
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.JobClaim;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.SessionLimits;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.model.TestResults;
+import io.mergeq.core.state.AttributionView;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Command {
     <X extends Exception> void accept(CommandVisitor<X> visitor) throws X;
 
-    /** Returns the first {@link RulesVersion} whose coordinators all understand this command. It is not logged before. */
-    default int getMinRulesVersion() {
-        return RulesVersion.V1;
+    /** Returns the queue that this command addresses. */
+    default QueueName getAddressedQueue() {
+        return this instanceof InQueue addressed ? addressed.queue() : QueueName.DEFAULT;
     }
 
     /** The commands about a git remote, which {@link MainlineCommand} declares. */
@@ -34,8 +39,40 @@ public sealed interface Command {
     /** The operators' controls, which {@link Control} declares. */
     sealed interface OperatorCommand extends Command permits Control {}
 
+    /** Addresses {@code command} to {@code queue}. Any other command addresses the default queue. */
+    record InQueue(QueueName queue, Command command) implements Command {
+        public InQueue {
+            if (queue.equals(QueueName.DEFAULT) || command instanceof InQueue) {
+                throw new IllegalArgumentException("queue must not be the default, and command must not name a queue");
+            }
+        }
+
+        /** Returns {@code command}, which must not name a queue yet, addressed to {@code queue}. */
+        public static Command addressCommand(QueueName queue, Command command) {
+            return queue.equals(QueueName.DEFAULT) ? command : new InQueue(queue, command);
+        }
+
+        /** Returns {@code command} without its address. It is static so that a control's event does not lead to every command. */
+        public static Command removeAddress(Command command) {
+            return command instanceof InQueue addressed ? addressed.command() : command;
+        }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            command.accept(visitor);
+        }
+    }
+
     /** Sets the first budget. It has no effect on a queue that is already initialized. */
     record InitializeQueue(int budget) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Sets the queue's {@link QueueSettings#maxGroupSize}. It has no effect once the queue's settings have been set, so it may be repeated. */
+    record InitializeGroupSize(int maxGroupSize) implements Command {
         @Override
         public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
             visitor.visit(this);
@@ -71,10 +108,6 @@ public sealed interface Command {
 
     /** Signs a user's session out. The coordinator's history records it, and the queue's state does not change. */
     record RevokeUserSession(String sessionId) implements Command {
-        @Override
-        public int getMinRulesVersion() {
-            return RulesVersion.V4;
-        }
 
         @Override
         public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
@@ -92,13 +125,6 @@ public sealed interface Command {
 
     /** Accepts a branch of the repository, unless its analysis is stale. */
     record SubmitBranch(BranchSubmission branch) implements Command {
-        @Override
-        public int getMinRulesVersion() {
-            if (!branch.containers().isEmpty() || !branch.containedChanges().isEmpty()) {
-                return RulesVersion.V4;
-            }
-            return branch.conflictKeys().isEmpty() ? RulesVersion.V1 : RulesVersion.V2;
-        }
 
         @Override
         public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
@@ -108,10 +134,6 @@ public sealed interface Command {
 
     /** Records that the submission {@code id} was answered with {@code change}. It is rejected if {@code id} has another use. */
     record RecordAlias(ChangeId id, ChangeId change) implements Command {
-        @Override
-        public int getMinRulesVersion() {
-            return RulesVersion.V4;
-        }
 
         @Override
         public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
@@ -151,8 +173,25 @@ public sealed interface Command {
         }
 
         @Override
-        public int getMinRulesVersion() {
-            return includedDependencies.isEmpty() ? RulesVersion.V1 : RulesVersion.V2;
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /**
+     * Like {@link FundBuild}, for a build whose {@code members} land together or not at all, or for a probe whose members may be held. Its
+     * failure is never a verdict.
+     *
+     * @param assumesNotLanded the dependencies of members that are left out of the tree. Empty for a probe
+     * @param includedChanges the other pending or held changes in a probe's tree, to which stack ancestors are added. Empty for a path
+     */
+    record FundGroup(
+            List<ChangeId> members, BuildKind kind, List<ChangeId> assumesNotLanded, List<ChangeId> includedChanges)
+            implements Command {
+        public FundGroup {
+            members = List.copyOf(members);
+            assumesNotLanded = List.copyOf(assumesNotLanded);
+            includedChanges = List.copyOf(includedChanges);
         }
 
         @Override
@@ -163,9 +202,37 @@ public sealed interface Command {
 
     /** Holds a change that is probably unsound, with {@code HoldReason.SUSPECTED}, so that it blocks only its stack. */
     record HoldSuspect(ChangeId change) implements Command {
+
         @Override
-        public int getMinRulesVersion() {
-            return RulesVersion.V3;
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /**
+     * Holds {@code changes} until {@link ReleaseChanges}, so that later changes may overtake them. It skips a change that is final,
+     * urgent or landing, or is held for another reason than its parent.
+     *
+     * @param reason a {@linkplain HoldReason#isPlannerHold planner's hold}
+     */
+    record HoldChanges(List<ChangeId> changes, HoldReason reason) implements Command {
+        public HoldChanges {
+            changes = List.copyOf(changes);
+        }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /**
+     * Appends {@code changes} to the queue in their order of acceptance, with the descendants that wait only for them. It skips a change
+     * that has no planner's hold, or whose parent stays held.
+     */
+    record ReleaseChanges(List<ChangeId> changes) implements Command {
+        public ReleaseChanges {
+            changes = List.copyOf(changes);
         }
 
         @Override
@@ -191,6 +258,88 @@ public sealed interface Command {
     }
 
     /**
+     * Records tests that have failed in {@code run}, which has not ended. They are evidence for the leader, and the run's result may still
+     * be a pass. It has no effect on a run that is cancelling, and a retry has none either.
+     */
+    record ReportFailures(BuildId run, SessionId session, List<FailedTest> tests) implements Command {
+        public ReportFailures {
+            tests = TestResults.limitFailedTests(tests);
+        }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /**
+     * Permits one push of {@code branches}, whose runs must be running and have none yet. Their {@code pushNumber} must follow that of
+     * the previous push, so that two leaders cannot use the same.
+     */
+    record RecordCiBranches(List<CiBranch> branches) implements Command {
+        public RecordCiBranches {
+            branches = List.copyOf(branches);
+        }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /**
+     * Makes the queue's runs on the team's CI match the {@code branches} that exist, once in each epoch. An unknown branch is charged as
+     * a cancelling run, also beyond the budget.
+     */
+    record AdoptCiBranches(List<CiBranch> branches) implements Command {
+        public AdoptCiBranches {
+            branches = List.copyOf(branches);
+        }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Records the page and the checks of {@code run} on the team's CI. Its timeout starts again if {@code attemptCount} has risen. */
+    record RecordCiStart(BuildId run, @Nullable String url, int attemptCount, List<String> checkStates)
+            implements Command {
+        public RecordCiStart {
+            checkStates = List.copyOf(checkStates);
+        }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /**
+     * Reports that {@code run} has ended on the team's CI, or can never start there. A {@code LOST} report can count against the
+     * change, as a worker's does; a {@code CANCELLED} one cannot.
+     *
+     * @param hasBranch whether the sender saw a {@link CiBranch}. The command is rejected if another leader has recorded one since
+     * @param keepsSlot whether only the result is known, and the CI may still start a check. An adopted run then takes over the branch and
+     *     the slot
+     */
+    record FinishCiRun(BuildId run, BuildReport report, boolean hasBranch, boolean keepsSlot) implements Command {
+        public FinishCiRun(BuildId run, BuildReport report, boolean hasBranch) {
+            this(run, report, hasBranch, false);
+        }
+
+        /** Finishes a run that has no branch. */
+        public FinishCiRun(BuildId run, BuildReport report) {
+            this(run, report, false);
+        }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /**
      * Sets how many matching passes {@code change} needs, against an intermittent defect. While it has fewer, it does not land,
      * and its passes do not override its failures.
      */
@@ -198,11 +347,6 @@ public sealed interface Command {
         @Override
         public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
             visitor.visit(this);
-        }
-
-        @Override
-        public int getMinRulesVersion() {
-            return RulesVersion.V2;
         }
     }
 
@@ -212,16 +356,11 @@ public sealed interface Command {
         public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
             visitor.visit(this);
         }
-
-        @Override
-        public int getMinRulesVersion() {
-            return RulesVersion.V2;
-        }
     }
 
     /**
-     * Fails a change for which {@link VerdictRules#findConfirmedFailure} finds evidence. Until other causes are ruled out, the
-     * failure is {@linkplain PendingChange#isFailureDeferred deferred}.
+     * Proposes to fail a change that has a failed or lost build whose assumptions held. The failure is {@linkplain
+     * PendingChange#isFailureDeferred deferred} until other causes are ruled out.
      */
     record FailChange(ChangeId change, @Nullable ChangeId conflictsWith, List<ChangeId> conflictCandidates)
             implements Command {
@@ -259,10 +398,6 @@ public sealed interface Command {
 
     /** Makes a CI job the worker of an unclaimed session. The same claim may be repeated; any other is rejected. */
     record ClaimSession(SessionId session, JobClaim claim) implements Command {
-        @Override
-        public int getMinRulesVersion() {
-            return RulesVersion.V2;
-        }
 
         @Override
         public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
@@ -278,12 +413,17 @@ public sealed interface Command {
         }
     }
 
+    /** Replaces the limits that decide which new runs a session gets. */
+    record SetSessionLimits(SessionId session, SessionLimits limits) implements Command {
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
     /** Stores for later leaders how long a session has been silent. It has no effect unless {@code suspected} still holds. */
     record RecordSilence(SessionId session, boolean suspected, long silentMs) implements Command {
-        @Override
-        public int getMinRulesVersion() {
-            return RulesVersion.V4;
-        }
 
         @Override
         public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
@@ -315,10 +455,6 @@ public sealed interface Command {
      * {@link QueueView#getControlVersion}. A retry succeeds without effect.
      */
     record ApplyControl(Control control, long observedVersion) implements Command {
-        @Override
-        public int getMinRulesVersion() {
-            return control.getMinRulesVersion();
-        }
 
         @Override
         public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {

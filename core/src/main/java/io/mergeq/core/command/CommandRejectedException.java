@@ -1,6 +1,7 @@
 package io.mergeq.core.command;
 
-import io.mergeq.core.Internal;
+import io.mergeq.core.model.Internal;
+import java.util.function.Supplier;
 
 /** Aborts a command during validation, before it has mutated any state. */
 @Internal
@@ -12,6 +13,14 @@ public final class CommandRejectedException extends Exception {
     public CommandRejectedException(Rejection.Reason reason, String message) {
         super(message, null, false, false);
         this.reason = reason;
+    }
+
+    /** Rejects the command with {@code reason} unless {@code condition} holds. */
+    public static void requireCondition(boolean condition, Rejection.Reason reason, Supplier<String> message)
+            throws CommandRejectedException {
+        if (!condition) {
+            throw new CommandRejectedException(reason, message.get());
+        }
     }
 
     public Rejection toRejection() {

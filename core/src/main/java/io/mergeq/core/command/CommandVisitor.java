@@ -4,6 +4,8 @@ package io.mergeq.core.command;
 public interface CommandVisitor<X extends Exception> {
     void visit(Command.InitializeQueue command) throws X;
 
+    void visit(Command.InitializeGroupSize command) throws X;
+
     void visit(Command.RaiseRulesVersion command) throws X;
 
     void visit(Command.StartEpoch command) throws X;
@@ -20,11 +22,27 @@ public interface CommandVisitor<X extends Exception> {
 
     void visit(Command.FundBuild command) throws X;
 
+    void visit(Command.FundGroup command) throws X;
+
     void visit(Command.HoldSuspect command) throws X;
+
+    void visit(Command.HoldChanges command) throws X;
+
+    void visit(Command.ReleaseChanges command) throws X;
 
     void visit(Command.PreemptBuild command) throws X;
 
     void visit(Command.FinishBuild command) throws X;
+
+    void visit(Command.ReportFailures command) throws X;
+
+    void visit(Command.RecordCiBranches command) throws X;
+
+    void visit(Command.AdoptCiBranches command) throws X;
+
+    void visit(Command.RecordCiStart command) throws X;
+
+    void visit(Command.FinishCiRun command) throws X;
 
     void visit(Command.FailChange command) throws X;
 
@@ -37,6 +55,8 @@ public interface CommandVisitor<X extends Exception> {
     void visit(Command.ClaimSession command) throws X;
 
     void visit(Command.SetSessionSuspected command) throws X;
+
+    void visit(Command.SetSessionLimits command) throws X;
 
     void visit(Command.RecordSilence command) throws X;
 

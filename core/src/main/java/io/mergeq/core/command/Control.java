@@ -1,7 +1,12 @@
 package io.mergeq.core.command;
 
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.MainlineRollback;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.QueueSetting;
+import io.mergeq.core.model.QueueSettings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An operator's change of one setting. */
 public sealed interface Control extends Command.OperatorCommand {
@@ -16,12 +21,31 @@ public sealed interface Control extends Command.OperatorCommand {
         void visit(SetWorkerDrained command) throws X;
 
         void visit(SetChangeUrgent command) throws X;
+
+        void visit(SetQueue command) throws X;
+
+        void visit(RemoveQueue command) throws X;
+
+        void visit(RequireConfirmation command) throws X;
+
+        void visit(ConfirmChanges command) throws X;
+
+        void visit(ResolveRollback command) throws X;
+
+        void visit(QuarantineTest command) throws X;
+
+        void visit(EndTestQuarantine command) throws X;
     }
 
     String actor();
 
     /** Returns a name that is equal for the controls that can undo each other. */
     String getSettingName();
+
+    /** Returns whether the setting belongs to the cluster, and not to the queue that the command addresses. */
+    default boolean isClusterWide() {
+        return false;
+    }
 
     <X extends Exception> void accept(Visitor<X> visitor) throws X;
 
@@ -33,6 +57,11 @@ public sealed interface Control extends Command.OperatorCommand {
     /** Sets the requested budget. A lower one takes effect as slots are released. */
     record SetBudget(int budget, String actor) implements Control {
         @Override
+        public boolean isClusterWide() {
+            return true;
+        }
+
+        @Override
         public String getSettingName() {
             return "the budget";
         }
@@ -43,15 +72,19 @@ public sealed interface Control extends Command.OperatorCommand {
         }
     }
 
-    /** Starts or replaces the pause. With {@code allowUrgent}, urgent changes and their stack ancestors still land. */
-    record PauseLanding(String reason, String actor, boolean allowUrgent) implements Control {
+    /**
+     * Starts or replaces a pause.
+     *
+     * @param allowUrgent whether urgent changes and their stack ancestors still land
+     * @param allQueues whether it is part of a pause of all queues, which leaves the queue's own pause in place
+     */
+    record PauseLanding(String reason, String actor, boolean allowUrgent, boolean allQueues) implements Control {
         public PauseLanding(String reason, String actor) {
             this(reason, actor, false);
         }
 
-        @Override
-        public int getMinRulesVersion() {
-            return allowUrgent ? RulesVersion.V2 : RulesVersion.V1;
+        public PauseLanding(String reason, String actor, boolean allowUrgent) {
+            this(reason, actor, allowUrgent, false);
         }
 
         @Override
@@ -65,7 +98,12 @@ public sealed interface Control extends Command.OperatorCommand {
         }
     }
 
-    record ResumeLanding(String actor) implements Control {
+    /** Ends every pause of the queue, or with {@code allQueues} only the pause of all queues. */
+    record ResumeLanding(String actor, boolean allQueues) implements Control {
+        public ResumeLanding(String actor) {
+            this(actor, false);
+        }
+
         @Override
         public String getSettingName() {
             return "the landing pause";
@@ -80,8 +118,38 @@ public sealed interface Control extends Command.OperatorCommand {
     /** Sets whether the sessions of {@code workerName} get new builds. Their running builds continue. */
     record SetWorkerDrained(String workerName, boolean drained, String actor) implements Control {
         @Override
+        public boolean isClusterWide() {
+            return true;
+        }
+
+        @Override
         public String getSettingName() {
             return "the drain state of worker " + workerName;
+        }
+
+        @Override
+        public <X extends Exception> void accept(Visitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /**
+     * Decides the open rollback, if the remote is still at {@code remoteCommit}. The leader then carries out {@code action}.
+     *
+     * @param mainlineCommit unless null, the tip that the remote must have lost. The remote can move back to one commit twice
+     */
+    record ResolveRollback(
+            String remoteCommit,
+            MainlineRollback.Action action,
+            String actor,
+            @Nullable String mainlineCommit) implements Control {
+        public ResolveRollback(String remoteCommit, MainlineRollback.Action action, String actor) {
+            this(remoteCommit, action, actor, null);
+        }
+
+        @Override
+        public String getSettingName() {
+            return "the action on the rollback";
         }
 
         @Override
@@ -94,6 +162,134 @@ public sealed interface Control extends Command.OperatorCommand {
         @Override
         public String getSettingName() {
             return "the urgency of change " + change;
+        }
+
+        @Override
+        public <X extends Exception> void accept(Visitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Puts {@code test} in the list of each build that is funded before {@code untilMs}, or replaces the end and reason of its quarantine. */
+    record QuarantineTest(String test, long untilMs, String reason, String actor) implements Control {
+        @Override
+        public String getSettingName() {
+            return "the quarantine of test " + test;
+        }
+
+        @Override
+        public <X extends Exception> void accept(Visitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Ends the quarantine of {@code test}, and discards the passes that may have needed it. */
+    record EndTestQuarantine(String test, String actor) implements Control {
+        /** The actor of the event of a quarantine that has reached its end time. */
+        public static final String EXPIRY_ACTOR = "expiry";
+
+        @Override
+        public String getSettingName() {
+            return "the quarantine of test " + test;
+        }
+
+        @Override
+        public <X extends Exception> void accept(Visitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Holds every undecided change until it is confirmed, because the log has lost entries. */
+    record RequireConfirmation(String actor) implements Control {
+        public static final String RECOVERY_ACTOR = "recover";
+
+        @Override
+        public String getSettingName() {
+            return "the confirmation of changes";
+        }
+
+        @Override
+        public <X extends Exception> void accept(Visitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** States that {@code changes} should still land. They return to their order of acceptance, unless another hold applies. */
+    record ConfirmChanges(List<ChangeId> changes, String actor) implements Control {
+        public ConfirmChanges {
+            changes = List.copyOf(changes);
+        }
+
+        @Override
+        public String getSettingName() {
+            return "the confirmation of changes";
+        }
+
+        @Override
+        public <X extends Exception> void accept(Visitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /**
+     * Adds {@code queue}, or replaces its settings.
+     *
+     * @param onlyIfAbsent whether the command is rejected if the queue exists
+     * @param keptChildSettings the values that the queues of a pattern keep; they take all others from {@code settings}
+     */
+    record SetQueue(
+            QueueName queue,
+            QueueSettings settings,
+            String actor,
+            boolean onlyIfAbsent,
+            List<QueueSetting> keptChildSettings)
+            implements Control {
+        public SetQueue {
+            keptChildSettings = List.copyOf(keptChildSettings);
+        }
+
+        public SetQueue(QueueName queue, QueueSettings settings, String actor, boolean onlyIfAbsent) {
+            this(queue, settings, actor, onlyIfAbsent, List.of());
+        }
+
+        public SetQueue(QueueName queue, QueueSettings settings, String actor) {
+            this(queue, settings, actor, false);
+        }
+
+        @Override
+        public boolean isClusterWide() {
+            return true;
+        }
+
+        @Override
+        public String getSettingName() {
+            return "queue " + queue;
+        }
+
+        @Override
+        public <X extends Exception> void accept(Visitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /**
+     * Removes {@code queue}, which must have no pending change and no build.
+     *
+     * @param onlyIfInherited whether the queue must also have the settings and the pause of its parent, which a later queue of its branch gets
+     */
+    record RemoveQueue(QueueName queue, String actor, boolean onlyIfInherited) implements Control {
+        public RemoveQueue(QueueName queue, String actor) {
+            this(queue, actor, false);
+        }
+
+        @Override
+        public boolean isClusterWide() {
+            return true;
+        }
+
+        @Override
+        public String getSettingName() {
+            return "queue " + queue;
         }
 
         @Override

@@ -1,12 +1,14 @@
 package io.mergeq.core.command;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.CiChecks;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.MainlineRollback;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.state.QueueView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ public sealed interface MainlineCommand extends Command.RepositoryCommand {
 
     /** Opens an intent. Its members accept no other verdict until it completes or is abandoned. */
     record BeginLanding(LandingIntent intent) implements MainlineCommand {
+
         @Override
         public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
             visitor.visit(this);
@@ -78,11 +81,6 @@ public sealed interface MainlineCommand extends Command.RepositoryCommand {
         public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
             visitor.visit(this);
         }
-
-        @Override
-        public int getMinRulesVersion() {
-            return RulesVersion.V2;
-        }
     }
 
     /** Builds a change again in its position, because its builds lack an edit of an input that it gains on {@code mainlineCommit}. */
@@ -91,10 +89,37 @@ public sealed interface MainlineCommand extends Command.RepositoryCommand {
         public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
             visitor.visit(this);
         }
+    }
 
+    /** Voids the passes of the trees with a change that gains an input on {@code mainlineCommit}, because they may lack an edit of it. */
+    record VoidPasses(ChangeId change, String mainlineCommit) implements MainlineCommand {
         @Override
-        public int getMinRulesVersion() {
-            return RulesVersion.V4;
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /**
+     * Replaces the payload of a change, some of whose commits the push of intent {@code intentId} has landed, by one with the remaining
+     * diff. The change keeps its position, and every build with its former diff is discarded.
+     */
+    record RebaseChange(ChangeId change, String intentId, Payload payload) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /**
+     * Takes a change out of the groups that could land it, for good, because something keeps it from landing and so would block the other
+     * members. A build of its own then decides on it.
+     *
+     * @param reason an explanation for users. No rule reads it
+     */
+    record SeparateChange(ChangeId change, String reason) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
         }
     }
 
@@ -104,23 +129,45 @@ public sealed interface MainlineCommand extends Command.RepositoryCommand {
         public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
             visitor.visit(this);
         }
-
-        @Override
-        public int getMinRulesVersion() {
-            return RulesVersion.V4;
-        }
     }
 
-    /** Records that {@code epoch} owns the remote's fence, and that the mainline was at {@code mainlineCommit} after that claim. */
-    record RecordFence(long epoch, String mainlineCommit) implements MainlineCommand {
+    /**
+     * Records that {@code epoch} owns the remote's fence, and that the mainline was at {@code mainlineCommit} after its push.
+     *
+     * @param position the position that the fence names, or 0 before rules version 5
+     */
+    record RecordFence(long epoch, String mainlineCommit, long position) implements MainlineCommand {
+        public RecordFence(long epoch, String mainlineCommit) {
+            this(epoch, mainlineCommit, 0);
+        }
+
         @Override
         public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
             visitor.visit(this);
         }
+    }
 
+    /** Raises the mainline's position, so that the leader pushes a new fence even if nothing lands. */
+    record RequestFence() implements MainlineCommand {
         @Override
-        public int getMinRulesVersion() {
-            return RulesVersion.V4;
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Records that the remote has moved back from {@code mainlineCommit}, or with null that it has returned. */
+    record SetRollback(String mainlineCommit, @Nullable MainlineRollback rollback) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Holds the pending or unverified {@code changes}, whose commits are lost, and releases the others that were held for that reason. */
+    record SetMissingCommits(List<ChangeId> changes) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
         }
     }
 
@@ -130,10 +177,13 @@ public sealed interface MainlineCommand extends Command.RepositoryCommand {
         public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
             visitor.visit(this);
         }
+    }
 
+    /** Records the configured checks, with which later leaders compare their own. They must supersede the recorded ones. */
+    record RecordCiChecks(CiChecks checks) implements MainlineCommand {
         @Override
-        public int getMinRulesVersion() {
-            return RulesVersion.V3;
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
         }
     }
 

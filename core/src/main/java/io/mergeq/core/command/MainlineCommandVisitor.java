@@ -16,13 +16,27 @@ public interface MainlineCommandVisitor<X extends Exception> {
 
     void visit(MainlineCommand.InvalidateBuilds command) throws X;
 
+    void visit(MainlineCommand.VoidPasses command) throws X;
+
+    void visit(MainlineCommand.RebaseChange command) throws X;
+
+    void visit(MainlineCommand.SeparateChange command) throws X;
+
     void visit(MainlineCommand.RequeueChange command) throws X;
 
     void visit(MainlineCommand.RecordFence command) throws X;
+
+    void visit(MainlineCommand.RequestFence command) throws X;
+
+    void visit(MainlineCommand.SetRollback command) throws X;
+
+    void visit(MainlineCommand.SetMissingCommits command) throws X;
 
     void visit(MainlineCommand.SetRemoteError command) throws X;
 
     void visit(MainlineCommand.RecheckMainline command) throws X;
 
     void visit(MainlineCommand.RequireJobs command) throws X;
+
+    void visit(MainlineCommand.RecordCiChecks command) throws X;
 }

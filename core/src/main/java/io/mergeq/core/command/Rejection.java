@@ -11,6 +11,7 @@ public record Rejection(Reason reason, String message) {
         UNKNOWN_BUILD,
         UNKNOWN_SESSION,
         UNKNOWN_WORKER,
+        UNKNOWN_QUEUE,
         CHANGE_FINAL,
         PERMISSION_DENIED,
         STALE_CONTROL,

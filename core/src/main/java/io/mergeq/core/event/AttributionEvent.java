@@ -1,8 +1,8 @@
 package io.mergeq.core.event;
 
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
 import java.util.List;
 
 /** An event about the cause of failed builds. */
@@ -24,6 +24,14 @@ public sealed interface AttributionEvent extends QueueEvent.FailureEvent {
 
     /** The change would fail, but first a check of the mainline must pass and its own build must fail again. */
     record FailureDeferred(ChangeId change) implements AttributionEvent {
+        @Override
+        public void accept(AttributionEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
+
+    /** The change fails in this transition, for these failed or lost {@code builds} and passed {@code checks} of the mainline. */
+    record FailureConfirmed(ChangeId change, List<BuildId> builds, List<BuildId> checks) implements AttributionEvent {
         @Override
         public void accept(AttributionEventVisitor visitor) {
             visitor.visit(this);

@@ -6,6 +6,8 @@ public interface AttributionEventVisitor {
 
     void visit(AttributionEvent.FailureDeferred event);
 
+    void visit(AttributionEvent.FailureConfirmed event);
+
     void visit(AttributionEvent.FailuresDiscarded event);
 
     void visit(AttributionEvent.WorkerQuarantined event);

@@ -1,11 +1,11 @@
 package io.mergeq.core.event;
 
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.mainline.HoldReason;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.mainline.MainlineBreakage;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.MainlineBreakage;
+import io.mergeq.core.model.MainlineUpdate;
 import java.util.List;
 
 /** An event that only a queue with a repository emits. Planners do not observe these. */
@@ -55,6 +55,14 @@ public sealed interface MainlineEvent extends QueueEvent.RepositoryEvent {
 
     /** No earlier build of {@code change} counts for or against it. */
     record BuildsInvalidated(ChangeId change) implements MainlineEvent {
+        @Override
+        public void accept(MainlineEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
+
+    /** The change lands only from a build of its own, and its groups are refuted. */
+    record ChangeSeparated(ChangeId change, String reason) implements MainlineEvent {
         @Override
         public void accept(MainlineEventVisitor visitor) {
             visitor.visit(this);

@@ -14,6 +14,8 @@ public interface MainlineEventVisitor {
 
     void visit(MainlineEvent.BuildsInvalidated event);
 
+    void visit(MainlineEvent.ChangeSeparated event);
+
     void visit(MainlineEvent.ChangeHeld event);
 
     void visit(MainlineEvent.ChangeReleased event);

@@ -1,24 +1,29 @@
 package io.mergeq.core.event;
 
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Control;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.CancelReason;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.RunRecord;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.PendingChange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable output of the state machine. No event reaches a {@link Payload}. */
 public sealed interface QueueEvent {
     void accept(QueueEventVisitor visitor);
+
+    /** Returns whether the event concerns every queue. */
+    default boolean isClusterWide() {
+        return false;
+    }
 
     /** The events about a git remote, which {@link MainlineEvent} declares. */
     sealed interface RepositoryEvent extends QueueEvent permits MainlineEvent {}
@@ -27,6 +32,11 @@ public sealed interface QueueEvent {
     sealed interface FailureEvent extends QueueEvent permits AttributionEvent {}
 
     record QueueInitialized(int budget) implements QueueEvent {
+        @Override
+        public boolean isClusterWide() {
+            return true;
+        }
+
         @Override
         public void accept(QueueEventVisitor visitor) {
             visitor.visit(this);
@@ -76,6 +86,18 @@ public sealed interface QueueEvent {
         }
     }
 
+    /** A run of the unfinished build has reported failures of {@code target}, which is empty if it named none. It may still pass. */
+    record TargetFailed(BuildSpec build, String target, List<String> tests) implements QueueEvent {
+        public TargetFailed {
+            tests = List.copyOf(tests);
+        }
+
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
+
     /** The build has its result. Its slot is released, unless the runs of its jobs hold its slots. */
     record BuildFinished(BuildSpec build, BuildReport report) implements QueueEvent {
         @Override
@@ -93,7 +115,7 @@ public sealed interface QueueEvent {
     }
 
     /** The run of a required job took a slot, was asked to stop, or released its slot, as its state says. */
-    record JobUpdated(BuildRecord run) implements QueueEvent {
+    record JobUpdated(RunRecord run) implements QueueEvent {
         @Override
         public void accept(QueueEventVisitor visitor) {
             visitor.visit(this);
@@ -102,12 +124,22 @@ public sealed interface QueueEvent {
 
     record SessionOpened(WorkerSession session) implements QueueEvent {
         @Override
+        public boolean isClusterWide() {
+            return true;
+        }
+
+        @Override
         public void accept(QueueEventVisitor visitor) {
             visitor.visit(this);
         }
     }
 
     record SessionSuspicionChanged(WorkerSession session) implements QueueEvent {
+        @Override
+        public boolean isClusterWide() {
+            return true;
+        }
+
         @Override
         public void accept(QueueEventVisitor visitor) {
             visitor.visit(this);
@@ -116,12 +148,22 @@ public sealed interface QueueEvent {
 
     record SessionClosed(WorkerSession session) implements QueueEvent {
         @Override
+        public boolean isClusterWide() {
+            return true;
+        }
+
+        @Override
         public void accept(QueueEventVisitor visitor) {
             visitor.visit(this);
         }
     }
 
     record ControlApplied(Control control) implements QueueEvent {
+        @Override
+        public boolean isClusterWide() {
+            return control.isClusterWide();
+        }
+
         @Override
         public void accept(QueueEventVisitor visitor) {
             visitor.visit(this);

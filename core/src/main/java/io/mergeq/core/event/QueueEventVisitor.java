@@ -14,6 +14,8 @@ public interface QueueEventVisitor {
 
     void visit(QueueEvent.BuildCancelRequested event);
 
+    void visit(QueueEvent.TargetFailed event);
+
     void visit(QueueEvent.BuildFinished event);
 
     void visit(QueueEvent.JobsRequired event);

@@ -1,22 +1,22 @@
 package io.mergeq.core.legacy;
 
-import io.mergeq.core.QueueState;
-import io.mergeq.core.attribution.AttributionCheck;
-import io.mergeq.core.attribution.AttributionCheck.Purpose;
-import io.mergeq.core.attribution.AttributionState;
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.attribution.FailureConfirmation;
-import io.mergeq.core.attribution.Fault;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildManager;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.TargetSet;
+import io.mergeq.core.builds.BuildManager;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.AttributionCheck.Purpose;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.CancelReason;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.Fault;
+import io.mergeq.core.model.TargetSet;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.AttributionState;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.FailureConfirmation;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -81,7 +81,7 @@ final class CheckScheduler {
         fundPeriodicCheck();
         cancelUselessChecks();
         attribution.quarantines.values().stream()
-                .filter(fault -> attribution.isTimerDue(state.timeMs, fault.nextCheckAtMs()))
+                .filter(fault -> attribution.isTimerDue(state.getTimeMs(), fault.nextCheckAtMs()))
                 .sorted(Comparator.comparingLong(Fault::nextCheckAtMs))
                 .toList()
                 .forEach(this::fundWorkerTest);
@@ -89,8 +89,7 @@ final class CheckScheduler {
 
     /** Funds the confirming build of {@code change} if it needs one, and returns false if it waits for a worker. */
     boolean fundConfirmation(PendingChange change) {
-        FailureConfirmation.ConfirmingWorkers workers =
-                state.getFailureConfirmation(change).findConfirmingWorkers();
+        FailureConfirmation.ConfirmingWorkers workers = new LegacyConfirmation(state, change).findConfirmingWorkers();
         if (workers == null) {
             return true;
         }
@@ -111,7 +110,7 @@ final class CheckScheduler {
                 continue;
             }
             boolean isOverdue = check.purpose() == Purpose.PERIODIC
-                    && attribution.isTimerDue(state.timeMs, check.fundedAtMs() + maxAgeMs);
+                    && attribution.isTimerDue(state.getTimeMs(), check.fundedAtMs() + maxAgeMs);
             if (isOverdue && isBelowLimit(Purpose.BASELINE) && isAwaited(check)) {
                 attribution.runningChecks.put(check.build(), check.withPurpose(Purpose.BASELINE));
             } else if (isOverdue || state.getPendingChanges().isEmpty()) {
@@ -122,7 +121,7 @@ final class CheckScheduler {
 
     private boolean isAwaited(AttributionCheck check) {
         return state.getPendingChanges().stream()
-                .flatMap(change -> BuildFailure.listFailures(change).stream())
+                .flatMap(change -> LegacyFailures.listFailures(change).stream())
                 .anyMatch(failure -> failure.isCoveredBy(check));
     }
 
@@ -134,12 +133,14 @@ final class CheckScheduler {
                 .mapToLong(AttributionCheck::fundedAtMs)
                 .max()
                 .orElse(0);
-        if (state.timeMs < previousAtMs + attribution.meanPassDurationMs / getCheckLimit(Purpose.PERIODIC)) {
+        if (state.getTimeMs() < previousAtMs + attribution.meanPassDurationMs / getCheckLimit(Purpose.PERIODIC)) {
             return;
         }
         WorkerSession session = findSession(Purpose.PERIODIC, Set.of());
         List<ChangeSpec> heads = state.ledger.getChargedBuilds().stream()
-                .filter(build -> !build.getHead().resolved && build.getSpec().fundedAtMs() >= previousAtMs)
+                .filter(build -> !build.isCheck()
+                        && !build.getHead().resolved
+                        && build.getSpec().fundedAtMs() >= previousAtMs)
                 .map(Build::getHead)
                 .distinct()
                 .map(PendingChange::getSpec)
@@ -155,15 +156,15 @@ final class CheckScheduler {
     private void fundRecoveryCheck() {
         Fault fault = attribution.mainlineFault;
         if (fault == null
-                || !attribution.isTimerDue(state.timeMs, fault.nextCheckAtMs())
-                || (state.mainline.heldChanges.isEmpty()
+                || !attribution.isTimerDue(state.getTimeMs(), fault.nextCheckAtMs())
+                || (state.mainline.heldChanges.getChanges().isEmpty()
                         && streamRunningChecks(Purpose.RECOVERY).anyMatch(fault::isClearedBy))) {
             return;
         }
         WorkerSession session = findSession(Purpose.RECOVERY, Set.of(fault.workerName()));
         if (session != null) {
             fundCheck(Purpose.RECOVERY, fault.targets(), fault.trigger(), session);
-            long nextAtMs = state.timeMs + attribution.meanPassDurationMs / getCheckLimit(Purpose.RECOVERY);
+            long nextAtMs = state.getTimeMs() + attribution.meanPassDurationMs / getCheckLimit(Purpose.RECOVERY);
             attribution.mainlineFault = Faults.setNextCheck(fault, nextAtMs);
             attribution.setTimer(nextAtMs);
         }
@@ -172,13 +173,13 @@ final class CheckScheduler {
     private void fundBaselineCheck() {
         if (attribution.uncheckedChanges.isEmpty()
                 || !hasSlotFor(Purpose.BASELINE)
-                || !(hasSpareCapacity() || attribution.isTimerDue(state.timeMs, attribution.nextBaselineAtMs))) {
+                || !(hasSpareCapacity() || attribution.isTimerDue(state.getTimeMs(), attribution.nextBaselineAtMs))) {
             return;
         }
         List<AttributionCheck> checks = attribution.listUsableChecks();
         List<BuildFailure> failures = attribution.uncheckedChanges.stream()
                 .flatMap(id -> Stream.ofNullable(state.findPendingChange(id)))
-                .flatMap(change -> BuildFailure.listFailures(change).stream())
+                .flatMap(change -> LegacyFailures.listFailures(change).stream())
                 .filter(failure -> checks.stream().noneMatch(failure::isCoveredBy)
                         && !attribution.hasMainlineFaultOn(failure.getTargets())
                         && !state.mainline.unverifiedTargets.intersects(failure.getTargets()))
@@ -197,7 +198,7 @@ final class CheckScheduler {
                     targets.toList(),
                     failures.get(0).build().getSpec().head(),
                     session);
-            attribution.nextBaselineAtMs = state.timeMs + attribution.getShortIntervalMs();
+            attribution.nextBaselineAtMs = state.getTimeMs() + PassSamples.getShortIntervalMs(attribution);
             attribution.unconfirmedChanges.addAll(attribution.uncheckedChanges);
         }
         attribution.uncheckedChanges.clear();
@@ -226,7 +227,11 @@ final class CheckScheduler {
     }
 
     private @Nullable WorkerSession findQuarantinedSession(String workerName) {
-        return state.ledger.streamTestSessions(workerName).findFirst().orElse(null);
+        return state.ledger
+                .getCluster()
+                .streamTestSessions(workerName)
+                .findFirst()
+                .orElse(null);
     }
 
     private boolean hasSlotFor(Purpose purpose) {
@@ -249,6 +254,6 @@ final class CheckScheduler {
     private void fundCheck(Purpose purpose, List<String> targets, ChangeId trigger, WorkerSession session) {
         BuildId build = builds.fundMainlineCheck(targets, session).getId();
         attribution.runningChecks.put(
-                build, new AttributionCheck(build, purpose, session.workerName(), state.timeMs, targets, trigger));
+                build, new AttributionCheck(build, purpose, session.workerName(), state.getTimeMs(), targets, trigger));
     }
 }

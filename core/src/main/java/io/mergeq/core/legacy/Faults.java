@@ -1,11 +1,11 @@
 package io.mergeq.core.legacy;
 
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.attribution.Fault;
-import io.mergeq.core.ledger.BuildManager;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.builds.BuildManager;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Fault;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.PendingChange;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
@@ -37,7 +37,7 @@ final class Faults {
         for (PendingChange head : heads) {
             builds.discardFailures(
                     head,
-                    BuildFailure.listFailures(head).stream()
+                    LegacyFailures.listFailures(head).stream()
                             .filter(filter)
                             .map(BuildFailure::build)
                             .toList());

@@ -1,20 +1,20 @@
 package io.mergeq.core.legacy;
 
-import io.mergeq.core.Internal;
-import io.mergeq.core.QueueState;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.attribution.AttributionCheck;
-import io.mergeq.core.attribution.AttributionState;
 import io.mergeq.core.attribution.Attributor;
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.attribution.FailureConfirmation;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildManager;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.VerdictManager;
+import io.mergeq.core.builds.BuildManager;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Internal;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.state.AttributionState;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.FailureConfirmation;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueState;
+import io.mergeq.core.verdicts.VerdictManager;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,7 @@ public final class LegacyAttributor implements Attributor {
 
     @Override
     public void recordResult(Build build, boolean isWorkerError) {
-        if (state.rulesVersion < RulesVersion.V2) {
+        if (state.getRulesVersion() < RulesVersion.V2) {
             return;
         }
         AttributionCheck check = attribution.runningChecks.remove(build.getId());
@@ -69,11 +69,8 @@ public final class LegacyAttributor implements Attributor {
     }
 
     @Override
-    public void recordSessionClosed(String workerName) {
-        if (state.ledger.getSessions().stream()
-                .noneMatch(session -> session.workerName().equals(workerName))) {
-            quarantine.removeWorker(workerName);
-        }
+    public void forgetWorker(String workerName) {
+        quarantine.removeWorker(workerName);
     }
 
     @Override
@@ -121,8 +118,8 @@ public final class LegacyAttributor implements Attributor {
     }
 
     private void recordPass(Build pass, @Nullable AttributionCheck check) {
-        attribution.recordPassTiming(pass.getRecord());
-        pass.getHead().deferredFailure = null;
+        PassSamples.recordPass(attribution, pass.getRecord());
+        pass.getMembers().forEach(member -> member.deferredFailure = null);
         quarantine.recordPass(pass);
         faults.recordPass(pass);
         if (check != null) {
@@ -147,7 +144,7 @@ public final class LegacyAttributor implements Attributor {
     }
 
     private void scheduleReview(PendingChange change) {
-        if (!BuildFailure.listFailures(change).isEmpty()) {
+        if (!LegacyFailures.listFailures(change).isEmpty()) {
             attribution.uncheckedChanges.add(change.getId());
         }
         if (change.isFailureDeferred()) {

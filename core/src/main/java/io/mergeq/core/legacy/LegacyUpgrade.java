@@ -1,20 +1,20 @@
 package io.mergeq.core.legacy;
 
-import io.mergeq.core.Internal;
-import io.mergeq.core.QueueState;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.attribution.AttributionCheck;
-import io.mergeq.core.attribution.AttributionCheck.Purpose;
-import io.mergeq.core.attribution.AttributionState;
-import io.mergeq.core.attribution.DirectPush;
-import io.mergeq.core.attribution.FailureStreak;
-import io.mergeq.core.attribution.Fault;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.mainline.MainlineBreakage;
-import io.mergeq.core.mainline.MainlineState;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.TargetSet;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.AttributionCheck.Purpose;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.DirectPush;
+import io.mergeq.core.model.FailureStreak;
+import io.mergeq.core.model.Fault;
+import io.mergeq.core.model.Internal;
+import io.mergeq.core.model.MainlineBreakage;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.TargetSet;
+import io.mergeq.core.state.AttributionState;
+import io.mergeq.core.state.MainlineState;
+import io.mergeq.core.state.QueueState;
 import java.util.List;
 
 /** Converts the state of the legacy heuristics when a queue reaches {@link RulesVersion#V3}. It changes no build or verdict. */
@@ -45,6 +45,14 @@ public final class LegacyUpgrade {
         mainline.firstCandidateFixSequence = 0;
     }
 
+    /** Replaces the samples of passes when a queue reaches {@link RulesVersion#V5}. */
+    public static void convertPassSamples(AttributionState attribution) {
+        attribution.listRecentPasses().forEach(attribution::addRecentPass);
+        attribution.passFundingTimesMs.clear();
+        attribution.passFundingTimesMsByJob.clear();
+        attribution.meanPassDurationMs = 0;
+    }
+
     /** A running check includes every unverified push except those in {@code pushedTargets}. */
     private static void convertDirectPushes(QueueState state) {
         MainlineState mainline = state.mainline;
@@ -52,7 +60,7 @@ public final class LegacyUpgrade {
         long sequence = mainline.firstCandidateFixSequence;
         if (mainline.check != null) {
             BuildSpec spec = mainline.check.getSpec();
-            List<String> targets = mainline.check.getHead().getSpec().targets();
+            List<String> targets = mainline.check.getTargets();
             state.attribution.runningChecks.put(
                     spec.id(),
                     new AttributionCheck(
@@ -67,7 +75,7 @@ public final class LegacyUpgrade {
         }
         if (!uncheckedTargets.isEmpty()) {
             state.attribution.directPushes.add(
-                    new DirectPush(uncheckedTargets.toList(), new BuildId(state.nextBuildId), sequence));
+                    new DirectPush(uncheckedTargets.toList(), new BuildId(state.cluster.nextBuildId), sequence));
         }
     }
 
@@ -79,7 +87,8 @@ public final class LegacyUpgrade {
             targets.addAll(fault.targets());
             build = fault.build().isAfter(build) ? fault.build() : build;
         }
-        state.attribution.mainlineFault = new Fault(targets.toList(), ChangeId.MAINLINE, build, "", state.timeMs, 0);
+        state.attribution.mainlineFault =
+                new Fault(targets.toList(), ChangeId.MAINLINE, build, "", state.getTimeMs(), 0);
         state.attribution.breakage = new MainlineBreakage(breakage.commit(), breakage.build(), targets.toList());
     }
 }

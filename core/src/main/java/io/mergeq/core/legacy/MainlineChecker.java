@@ -1,19 +1,18 @@
 package io.mergeq.core.legacy;
 
-import io.mergeq.core.QueueState;
+import io.mergeq.core.builds.BuildManager;
 import io.mergeq.core.event.MainlineEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildManager;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.mainline.HoldReason;
-import io.mergeq.core.mainline.MainlineBreakage;
-import io.mergeq.core.mainline.MainlineState;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.HoldManager;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.TargetSet;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.MainlineBreakage;
+import io.mergeq.core.model.TargetSet;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.MainlineState;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueState;
+import io.mergeq.core.state.VerdictRules;
+import io.mergeq.core.verdicts.HoldManager;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -112,11 +111,11 @@ final class MainlineChecker {
     }
 
     private void recordFailure(Build check) {
-        ChangeSpec checked = check.getHead().getSpec();
+
         List<String> namedTargets = check.getRecord().failedTargets().stream()
-                .filter(checked::affectsTarget)
+                .filter(check::affectsTarget)
                 .toList();
-        List<String> targets = namedTargets.isEmpty() ? checked.targets() : namedTargets;
+        List<String> targets = namedTargets.isEmpty() ? check.getTargets() : namedTargets;
         // A later commit that modifies the failed targets may be their fix.
         if (++mainline.failedCheckCount < REQUIRED_FAILURE_COUNT || mainline.modifiedTargets.intersects(targets)) {
             return;

@@ -1,23 +1,23 @@
 package io.mergeq.core.legacy;
 
-import io.mergeq.core.QueueState;
-import io.mergeq.core.attribution.AttributionCheck;
-import io.mergeq.core.attribution.AttributionState;
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.attribution.FailureStreak;
-import io.mergeq.core.attribution.Fault;
-import io.mergeq.core.attribution.Outage;
+import io.mergeq.core.builds.BuildManager;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.MainlineEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildManager;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.mainline.HoldReason;
-import io.mergeq.core.mainline.MainlineBreakage;
-import io.mergeq.core.queue.HoldManager;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.TargetSet;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.FailureStreak;
+import io.mergeq.core.model.Fault;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.MainlineBreakage;
+import io.mergeq.core.model.Outage;
+import io.mergeq.core.model.TargetSet;
+import io.mergeq.core.state.AttributionState;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueState;
+import io.mergeq.core.state.VerdictRules;
+import io.mergeq.core.verdicts.HoldManager;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +62,7 @@ final class MainlineFaultTracker {
 
     void recordFailure(BuildFailure failure) {
         if (attribution.isFundingPaused()) {
-            Faults.discardFailures(builds, List.of(failure.build().getHead()), this::isOutageFailure);
+            Faults.discardFailures(builds, failure.build().getMembers(), this::isOutageFailure);
         }
         if (attribution.farmStreak.score() < OUTAGE_SCORE) {
             attribution.farmStreak = attribution.farmStreak.withFailure(failure.getTargets(), 1);
@@ -74,7 +74,7 @@ final class MainlineFaultTracker {
     private void detectOutage() {
         MainlineBreakage breakage = attribution.breakage;
         if (attribution.outage == null && breakage != null && attribution.farmStreak.score() >= OUTAGE_SCORE) {
-            setOutage(new Outage(state.timeMs, breakage.build(), /* pausesFunding= */ true));
+            setOutage(new Outage(state.getTimeMs(), breakage.build(), /* pausesFunding= */ true));
             attribution.workers.replaceAll((name, health) -> health.withStreak(FailureStreak.EMPTY));
             state.events.add(new AttributionEvent.OutageBegan(breakage.build()));
             Faults.discardFailures(builds, state.getPendingChanges(), this::isOutageFailure);
@@ -119,7 +119,7 @@ final class MainlineFaultTracker {
         }
         BuildSpec build = failure.build().getSpec();
         attribution.mainlineFault =
-                Faults.createFault(previous, build, targets.toList(), check.trigger(), state.timeMs);
+                Faults.createFault(previous, build, targets.toList(), check.trigger(), state.getTimeMs());
         attribution.failedCheckDurationMs = failure.build().getRecord().getDurationMs();
         if (attribution.breakage == null && !isRepeated && !isCorroborated(failure)) {
             return;
@@ -143,13 +143,13 @@ final class MainlineFaultTracker {
         if (fault == null || outage == null || !outage.pausesFunding()) {
             return;
         }
-        long minAgeMs = Math.max(getMaxOutageFailureMs(), attribution.getShortIntervalMs());
+        long minAgeMs = Math.max(getMaxOutageFailureMs(), PassSamples.getShortIntervalMs(attribution));
         if (attribution.runningChecks.values().stream()
                 .anyMatch(check -> check.build().isAfter(fault.build())
-                        && attribution.isTimerDue(state.timeMs, check.fundedAtMs() + minAgeMs))) {
+                        && attribution.isTimerDue(state.getTimeMs(), check.fundedAtMs() + minAgeMs))) {
             endOutage();
         } else if (attribution.isTimerDue(
-                state.timeMs, outage.sinceMs() + MAX_PAUSE_BUILD_DURATIONS * attribution.meanPassDurationMs)) {
+                state.getTimeMs(), outage.sinceMs() + MAX_PAUSE_BUILD_DURATIONS * attribution.meanPassDurationMs)) {
             setOutage(new Outage(outage.sinceMs(), outage.build(), /* pausesFunding= */ false));
         }
     }
@@ -166,7 +166,7 @@ final class MainlineFaultTracker {
     }
 
     private long getMaxOutageFailureMs() {
-        return BuildFailure.MAX_DURATION_RATIO * attribution.failedCheckDurationMs;
+        return LegacyFailures.MAX_DURATION_RATIO * attribution.failedCheckDurationMs;
     }
 
     private boolean isOutageFailure(BuildFailure failure) {
@@ -176,15 +176,15 @@ final class MainlineFaultTracker {
     private boolean isCorroborated(BuildFailure checkFailure) {
         return !checkFailure.namedTargets().isEmpty()
                 && state.getPendingChanges().stream()
-                                .filter(change -> BuildFailure.listFailures(change).stream()
-                                        .anyMatch(checkFailure::hasSameSymptom))
+                                .filter(change -> LegacyFailures.listFailures(change).stream()
+                                        .anyMatch(checkFailure::hasCommonFailedTarget))
                                 .count()
                         >= CORROBORATING_CHANGE_COUNT;
     }
 
     private void holdFailingChanges() {
         for (PendingChange change : List.copyOf(state.getPendingChanges())) {
-            long failureCount = BuildFailure.listFailures(change).stream()
+            long failureCount = LegacyFailures.listFailures(change).stream()
                     .filter(failure -> attribution.hasMainlineFaultOn(failure.getTargets()))
                     .count();
             if (change.holdReason == null

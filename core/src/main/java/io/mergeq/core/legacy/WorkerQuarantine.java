@@ -1,16 +1,16 @@
 package io.mergeq.core.legacy;
 
-import io.mergeq.core.QueueState;
-import io.mergeq.core.attribution.AttributionState;
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.attribution.FailureStreak;
-import io.mergeq.core.attribution.Fault;
-import io.mergeq.core.attribution.WorkerHealth;
+import io.mergeq.core.builds.BuildManager;
 import io.mergeq.core.event.AttributionEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildManager;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureStreak;
+import io.mergeq.core.model.Fault;
+import io.mergeq.core.model.WorkerHealth;
+import io.mergeq.core.state.AttributionState;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.QueueState;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -47,7 +47,8 @@ final class WorkerQuarantine {
         if (fault != null && pass.getId().isAfter(fault.build())) {
             reinstateWorker(workerName);
         }
-        for (BuildFailure failure : BuildFailure.listFailures(pass.getHead())) {
+        List<BuildFailure> failures = pass.isCheck() ? List.of() : LegacyFailures.listFailures(pass.getHead());
+        for (BuildFailure failure : failures) {
             WorkerHealth health = attribution.getHealth(failure.getWorkerName());
             if (health.streak().score() > 0
                     && failure.getId().isAfter(health.lastPassedBuild())
@@ -62,7 +63,7 @@ final class WorkerQuarantine {
     void recordFailure(BuildFailure failure, ChangeId trigger) {
         String workerName = failure.getWorkerName();
         if (attribution.quarantines.containsKey(workerName)) {
-            Faults.discardFailures(builds, List.of(failure.build().getHead()), failure::equals);
+            Faults.discardFailures(builds, failure.build().getMembers(), failure::equals);
             return;
         }
         if (attribution.outage != null || attribution.hasBreakageOn(failure.getTargets())) {
@@ -82,7 +83,7 @@ final class WorkerQuarantine {
         attribution.quarantines.computeIfPresent(
                 test.getSpec().workerName(),
                 (name, fault) ->
-                        Faults.createFault(fault, test.getSpec(), fault.targets(), fault.trigger(), state.timeMs));
+                        Faults.createFault(fault, test.getSpec(), fault.targets(), fault.trigger(), state.getTimeMs()));
     }
 
     /** Reinstates the workers whose failures an outage or a broken mainline explains. */
@@ -115,7 +116,7 @@ final class WorkerQuarantine {
         String workerName = failure.getWorkerName();
         attribution.quarantines.put(
                 workerName,
-                Faults.createFault(null, failure.build().getSpec(), failure.getTargets(), trigger, state.timeMs));
+                Faults.createFault(null, failure.build().getSpec(), failure.getTargets(), trigger, state.getTimeMs()));
         state.ledger.setWorkerQuarantined(workerName, true);
         state.events.add(new AttributionEvent.WorkerQuarantined(workerName, failure.getId()));
         BuildId lastPass = attribution.getHealth(workerName).lastPassedBuild();

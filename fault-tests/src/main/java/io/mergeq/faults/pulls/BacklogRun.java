@@ -65,7 +65,7 @@ final class BacklogRun {
      * Builds the group while landing is paused, queues the backlog, and stays idle. It then resumes landing, labels the arrivals,
      * and calls {@code leaderKill} after a third of them.
      */
-    PullRequestsCommand.Result runPhases(Duration idleDuration, FaultInjector.Action leaderKill)
+    PullRequestReport runPhases(Duration idleDuration, FaultInjector.Action leaderKill)
             throws IOException, InterruptedException {
         waitUntil("the workers", () -> client.getQueueSummary().workerSlotCount() >= workload.budget());
         client.getControls().pauseLanding("benchmark");
@@ -110,7 +110,7 @@ final class BacklogRun {
                 new Phase("whole run", startMs, System.currentTimeMillis()));
         List<DelayReport.Delay> delays = computeDelays(phases, resumedAtMs, mergeTimeMs);
         delays.addAll(workload.simulateLatencies(labelTimesMs, resumedAtMs));
-        return new PullRequestsCommand.Result(
+        return new PullRequestReport(
                 checkOutcome(),
                 delays,
                 phases.stream()

@@ -27,7 +27,7 @@ record BacklogSetup(
     private static final Duration OPERATOR_TIMEOUT = Duration.ofHours(2);
 
     /** Also closes {@code server}. */
-    PullRequestsCommand.Result runBenchmark(int ratePerHour) throws IOException, InterruptedException {
+    PullRequestReport runBenchmark(int ratePerHour) throws IOException, InterruptedException {
         try (server) {
             BacklogWorkload workload =
                     BacklogWorkload.generate(root.resolve("workload.jsonl"), options, settings, ratePerHour);

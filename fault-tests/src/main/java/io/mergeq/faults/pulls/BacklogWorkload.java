@@ -35,7 +35,7 @@ record BacklogWorkload(
     static BacklogWorkload generate(Path file, BacklogOptions options, Deployment.Settings settings, int ratePerHour) {
         int arrivalIndex = options.groupCount + options.queuedCount;
         int count = arrivalIndex + options.arrivalCount;
-        long minDurationS = Math.max(1, settings.buildDuration().toSeconds());
+        long minDurationS = Math.max(1, settings.buildDuration().orElseThrow().toSeconds());
         Programs.runMergeq(List.of(
                 "workload",
                 "generate",

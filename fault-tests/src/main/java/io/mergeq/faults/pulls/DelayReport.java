@@ -9,10 +9,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 
-/** The delays that the integration adds, as engineers see them. */
-record DelayReport(QueueClient client) {
+/** The delays that the integration adds, as engineers see them. {@code passTimeMs} says when a landed change's build passed. */
+record DelayReport(QueueClient client, ToLongBiFunction<ChangeDetail, BuildDetail> passTimeMs) {
+    DelayReport(QueueClient client) {
+        this(client, (change, build) -> Objects.requireNonNull(build.finishedAtMs()));
+    }
+
     /** Nearest-rank quantiles of one kind of delay. */
     record Delay(String name, int sampleCount, long p50Ms, long p99Ms, long maxMs) {
         static Delay fromSamples(String name, Stream<Long> samplesMs) {
@@ -52,7 +57,7 @@ record DelayReport(QueueClient client) {
             if (change.state() == ChangeState.LANDED
                     && build.id()
                             .equals(Objects.requireNonNull(change.verdict()).build())) {
-                timeMs = Objects.requireNonNull(build.finishedAtMs());
+                timeMs = passTimeMs.applyAsLong(change, build);
                 for (String dependency : Iterables.concat(build.assumesLanded(), build.assumesNotLanded())) {
                     // A dependency that this change overtook did not delay it.
                     Long resolvedAtMs = client.getChange(dependency).resolvedAtMs();

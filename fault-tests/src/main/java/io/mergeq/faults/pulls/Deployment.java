@@ -21,6 +21,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -36,12 +37,14 @@ final class Deployment implements Closeable {
     private final Closer resources = Closer.create();
     private final ProcessTreeSampler sampler = new ProcessTreeSampler();
     private final Path root;
+    private final String launcher;
     private final TestHost host;
     private final TestRepository repository;
     private final @Nullable ServerProcess buildbot;
     private final QueueClient client;
     private final WebhookProxy webhooks;
     private final Duration timeout;
+    private final String changeIdPrefix;
     private final List<TestPullRequest> pullRequests = new CopyOnWriteArrayList<>();
 
     /** Engineers wait during an outage of the host, whereas mergeq's requests fail. */
@@ -50,11 +53,26 @@ final class Deployment implements Closeable {
     /**
      * How the cluster runs.
      *
+     * @param buildDuration that of the build command; empty for a cluster without one
      * @param usesBuildbot whether builds run in the jobs of a real Buildbot, instead of on permanent workers
      * @param clusterArguments further arguments of {@code mergeq cluster up}
+     * @param launcher the program of the release to run
      */
     record Settings(
-            long seed, int budget, Duration buildDuration, boolean usesBuildbot, List<String> clusterArguments) {}
+            long seed,
+            int budget,
+            Optional<Duration> buildDuration,
+            boolean usesBuildbot,
+            List<String> clusterArguments,
+            String launcher) {
+        Settings(long seed, int budget, Duration buildDuration, boolean usesBuildbot, List<String> clusterArguments) {
+            this(seed, budget, Optional.of(buildDuration), usesBuildbot, clusterArguments, Programs.LAUNCHER);
+        }
+
+        static Settings forTeamCi(long seed, int budget, List<String> clusterArguments) {
+            return new Settings(seed, budget, Optional.empty(), false, clusterArguments, Programs.LAUNCHER);
+        }
+    }
 
     /** Starts a cluster in {@code root} for the repository of {@code host}, and takes over closing that host. */
     Deployment(Path root, TestHost host, Settings settings) throws IOException {
@@ -71,20 +89,25 @@ final class Deployment implements Closeable {
         this.repository = repository;
         this.root = root;
         this.host = resources.register(host);
-        this.timeout = Duration.ofMinutes(5).plus(settings.buildDuration().multipliedBy(20));
+        this.timeout = Duration.ofMinutes(5)
+                .plus(settings.buildDuration().orElse(Duration.ofSeconds(15)).multipliedBy(20));
+        this.launcher = settings.launcher();
+        this.changeIdPrefix = "";
         try {
             repository.runGit("push", host.getPushUrl(TestHost.WRITERS.get(0)), "main", "main:release");
             host.protectMainline();
             buildbot = settings.usesBuildbot() ? resources.register(startBuildbot(settings.budget())) : null;
             resources.register(() -> runMergeq(List.of("cluster", "down")));
-            String buildCommand = "exec bash build.sh " + sampler.getProcessTag() + "$MERGEQ_BUILD_ID "
-                    + settings.buildDuration().toMillis() / 1e3;
+            String buildArgument = settings.buildDuration()
+                    .map(duration -> "--build-command=exec bash build.sh " + sampler.getProcessTag()
+                            + "$MERGEQ_BUILD_ID " + duration.toMillis() / 1e3)
+                    .orElse("--workers=0");
             runMergeq(Iterables.concat(
                     List.of(
                             "cluster",
                             "up",
                             "--repository=" + repositoryUrl,
-                            "--build-command=" + buildCommand,
+                            buildArgument,
                             "--budget=" + settings.budget()),
                     settings.clusterArguments(),
                     buildbot == null
@@ -97,6 +120,29 @@ final class Deployment implements Closeable {
             resources.close();
             throw e;
         }
+    }
+
+    private Deployment(Deployment other, String name) throws IOException {
+        this.root = other.root;
+        this.launcher = other.launcher;
+        this.host = other.host.createRepository(name);
+        this.repository = new TestRepository(root.resolve(name + "-clone"), Map.of("name", name));
+        this.buildbot = null;
+        this.client = other.client;
+        this.webhooks = other.webhooks;
+        this.timeout = other.timeout;
+        this.changeIdPrefix = name + "-";
+        repository.runGit("push", host.getPushUrl(TestHost.WRITERS.get(0)), "main");
+        host.protectMainline();
+    }
+
+    /** Creates the repository {@code name} on the same host, and returns this deployment as its users see it. It is not connected yet. */
+    Deployment createRepository(String name) throws IOException {
+        return new Deployment(this, name);
+    }
+
+    String getChangeIdPrefix() {
+        return changeIdPrefix;
     }
 
     /** Creates a temporary directory that Gitea can reach when it runs as another user. */
@@ -114,9 +160,10 @@ final class Deployment implements Closeable {
                 List.of(arguments)));
     }
 
-    String disconnectHost() {
+    String disconnectHost(String... arguments) {
         return runMergeq(Iterables.concat(
                 List.of("disconnect"),
+                List.of(arguments),
                 Iterables.filter(host.getConnectArguments(), argument -> argument.startsWith("--admin-token-file"))));
     }
 
@@ -167,8 +214,8 @@ final class Deployment implements Closeable {
 
     /** Returns actions that each make the leader or a server unavailable for {@code outage}. */
     List<FaultInjector.Action> listFaults(Duration outage) {
-        List<FaultInjector.Action> faults =
-                new ArrayList<>(List.of(() -> killLeader(outage), () -> restartHost(outage)));
+        List<FaultInjector.Action> faults = new ArrayList<>(
+                List.of(() -> killLeader(outage), () -> runHostFault(() -> host.restartServer(outage))));
         Optional.ofNullable(buildbot).ifPresent(server -> faults.add(() -> server.restartProcess(outage)));
         return faults;
     }
@@ -177,10 +224,14 @@ final class Deployment implements Closeable {
         Objects.requireNonNull(buildbot).runWhileStopped(action);
     }
 
-    private void restartHost(Duration outage) throws IOException, InterruptedException {
+    void killHost(Duration outage) throws IOException, InterruptedException {
+        runHostFault(() -> host.killServer(outage));
+    }
+
+    private void runHostFault(FaultInjector.Action fault) throws IOException, InterruptedException {
         outageLock.writeLock().lock();
         try {
-            host.restartServer(outage);
+            fault.run();
         } finally {
             outageLock.writeLock().unlock();
         }
@@ -212,8 +263,10 @@ final class Deployment implements Closeable {
 
     /** Runs a command on this cluster's directory, and returns its output. */
     String runMergeq(Iterable<String> arguments) {
-        return Programs.runMergeq(Iterables.concat(
-                arguments, List.of("--data-dir=" + getClusterDirectory().root())));
+        return Programs.runMergeq(
+                launcher,
+                Iterables.concat(
+                        arguments, List.of("--data-dir=" + getClusterDirectory().root())));
     }
 
     @Override

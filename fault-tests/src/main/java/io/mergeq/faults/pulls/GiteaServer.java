@@ -35,12 +35,12 @@ public final class GiteaServer implements TestHost {
 
     private static final String ADMINISTRATOR = "root";
     private static final String PASSWORD = "test-password";
-    private static final String REPOSITORY_PATH = "/repos/" + REPOSITORY;
 
     private final Path directory;
     private final URI url;
     private final ServerProcess process;
     private final JsonClient client;
+    private final String repository;
 
     /** Starts a server with its files in {@code directory}, whose ancestors every user must be able to search. */
     public GiteaServer(Path directory, int port) throws IOException {
@@ -52,6 +52,7 @@ public final class GiteaServer implements TestHost {
         int port = url.getPort();
         this.directory = Files.createDirectories(directory);
         this.url = url;
+        this.repository = REPOSITORY;
         this.process = new ServerProcess(
                 directory.resolve("console.log"),
                 port,
@@ -61,46 +62,89 @@ public final class GiteaServer implements TestHost {
                 settingsFile.map(file -> file.toAbsolutePath().toString()).orElse(""));
         String token = Files.readString(directory.resolve("admin-token")).strip();
         this.client = new JsonClient(url + "/api/v1", () -> token);
-        createRepository();
+        createOrganization();
+    }
+
+    private GiteaServer(GiteaServer other, String repository) {
+        this.directory = other.directory;
+        this.url = other.url;
+        this.process = other.process;
+        this.client = other.client;
+        this.repository = repository;
+    }
+
+    @Override
+    public GiteaServer createRepository(String name) {
+        client.sendJson("POST", "/orgs/wutong/repos", Map.of("name", name, "default_branch", "main"));
+        GiteaServer created = new GiteaServer(this, "wutong/" + name);
+        WRITERS.forEach(user -> created.setPermission(user, "write"));
+        return created;
+    }
+
+    private String getRepositoryPath() {
+        return "/repos/" + repository;
     }
 
     static URI createLoopbackUrl(int port) {
         return URI.create("http://" + HostPort.LOOPBACK_HOST + ":" + port);
     }
 
-    private void createRepository() throws IOException {
-        for (String user : Iterables.concat(WRITERS, List.of(CONTRIBUTOR, BOT))) {
-            client.sendJson(
-                    "POST",
-                    "/admin/users",
-                    Map.of(
-                            "username",
-                            user,
-                            "email",
-                            user + "@example.com",
-                            "password",
-                            PASSWORD,
-                            "must_change_password",
-                            false));
-        }
+    private void createOrganization() throws IOException {
+        Iterables.concat(WRITERS, List.of(CONTRIBUTOR, BOT)).forEach(this::createUser);
         client.sendJson("POST", "/orgs", Map.of("username", "wutong"));
-        client.sendJson("POST", "/orgs/wutong/repos", Map.of("name", "monorepo", "default_branch", "main"));
-        WRITERS.forEach(user -> setPermission(user, "write"));
+        createRepository("monorepo");
         createWriteToken();
+    }
+
+    /** Makes the repository private but visible to mergeq's account. Returns its URL with a token of the new {@code user}, who can only read. */
+    String makePrivate(String user) throws IOException {
+        sendAsAdministrator("PATCH", "", Map.of("private", true));
+        setPermission(BOT, "read");
+        createUser(user);
+        setPermission(user, "read");
+        return getCloneUrl().replace("://", "://" + user + ":" + createToken(user, "token", "read:repository") + "@");
+    }
+
+    private void createUser(String user) {
+        client.sendJson(
+                "POST",
+                "/admin/users",
+                Map.of(
+                        "username",
+                        user,
+                        "email",
+                        user + "@example.com",
+                        "password",
+                        PASSWORD,
+                        "must_change_password",
+                        false));
+    }
+
+    /** Creates {@code user} with write permission, and returns its token. */
+    String createWriter(String user) throws IOException {
+        createUser(user);
+        setPermission(user, "write");
+        return createToken(user, "token", "write:repository");
+    }
+
+    String getApiUrl() {
+        return url + "/api/v1";
+    }
+
+    private String createToken(String user, String name, String... scopes) throws IOException {
+        String response = sendTokenRequest(
+                user, "POST", "", Json.MAPPER.writeValueAsString(Map.of("name", name, "scopes", scopes)));
+        return Json.MAPPER.readTree(response).required("sha1").asText();
     }
 
     /** Returns the file with a new token of mergeq's account. */
     Path createBotToken(String name, String... scopes) throws IOException {
-        String response =
-                sendTokenRequest("POST", "", Json.MAPPER.writeValueAsString(Map.of("name", name, "scopes", scopes)));
-        return Files.writeString(
-                directory.resolve(name),
-                Json.MAPPER.readTree(response).required("sha1").asText());
+        return Files.writeString(directory.resolve(name), createToken(BOT, name, scopes));
     }
 
     /** Revokes the token of {@link #getConnectArguments}, and writes a new one to its file. */
     void replaceBotToken() throws IOException {
-        sendTokenRequest("DELETE", "/bot-token", "");
+        sendTokenRequest(BOT, "DELETE", "/bot-token", "");
         createWriteToken();
     }
 
@@ -109,11 +153,11 @@ public final class GiteaServer implements TestHost {
     }
 
     /** Only a password can manage tokens. */
-    private String sendTokenRequest(String method, String path, String body) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/api/v1/users/" + BOT + "/tokens" + path))
+    private String sendTokenRequest(String user, String method, String path, String body) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/api/v1/users/" + user + "/tokens" + path))
                 .header(
                         "Authorization",
-                        "Basic " + Base64.getEncoder().encodeToString((BOT + ":" + PASSWORD).getBytes(UTF_8)))
+                        "Basic " + Base64.getEncoder().encodeToString((user + ":" + PASSWORD).getBytes(UTF_8)))
                 .header("Content-Type", "application/json")
                 .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .build();
@@ -144,6 +188,11 @@ public final class GiteaServer implements TestHost {
         client.sendJson("PUT", "/teams/" + team.path("id").asLong() + "/members/" + user, null);
     }
 
+    void addOwner(String user) {
+        JsonNode teams = client.getJson("/orgs/wutong/teams/search?q=Owners");
+        client.sendJson("PUT", "/teams/" + teams.requiredAt("/data/0/id").asLong() + "/members/" + user, null);
+    }
+
     /** Makes {@code main} count only the approvals of a new team, whose only member is {@code user}. */
     public void restrictApprovers(String user) {
         createTeam("approvers", user, "write", "write");
@@ -155,13 +204,13 @@ public final class GiteaServer implements TestHost {
 
     @Override
     public String getCloneUrl() {
-        return url + "/" + REPOSITORY + ".git";
+        return url + "/" + repository + ".git";
     }
 
     @Override
     public String getPushUrl(String user) {
         return url.getScheme() + "://" + user + ":" + PASSWORD + "@" + url.getAuthority() + "/"
-                + (user.equals(CONTRIBUTOR) ? user + "/monorepo" : REPOSITORY) + ".git";
+                + (user.equals(CONTRIBUTOR) ? user + "/monorepo" : repository) + ".git";
     }
 
     @Override
@@ -177,7 +226,7 @@ public final class GiteaServer implements TestHost {
         // Gitea processes the first push asynchronously.
         Polling.requireCondition(
                 "the first push",
-                () -> !client.getJson(REPOSITORY_PATH).path("empty").asBoolean(),
+                () -> !client.getJson(getRepositoryPath()).path("empty").asBoolean(),
                 Duration.ofMinutes(1));
         sendAsUser(CONTRIBUTOR, "POST", "/forks", Map.of());
         sendAsAdministrator(
@@ -219,7 +268,7 @@ public final class GiteaServer implements TestHost {
     @Override
     public void dismissReviews(long number) {
         String path = "/pulls/" + number + "/reviews";
-        for (JsonNode review : client.getJson(REPOSITORY_PATH + path)) {
+        for (JsonNode review : client.getJson(getRepositoryPath() + path)) {
             sendAsAdministrator(
                     "POST", path + "/" + review.path("id").asLong() + "/dismissals", Map.of("message", "Withdrawn."));
         }
@@ -265,9 +314,9 @@ public final class GiteaServer implements TestHost {
 
     @Override
     public View readPullRequest(long number) {
-        JsonNode pull = client.getJson(REPOSITORY_PATH + "/pulls/" + number);
+        JsonNode pull = client.getJson(getRepositoryPath() + "/pulls/" + number);
         JsonNode statuses = client.getJson(
-                        REPOSITORY_PATH + "/commits/" + pull.at("/head/sha").asText() + "/status")
+                        getRepositoryPath() + "/commits/" + pull.at("/head/sha").asText() + "/status")
                 .path("statuses");
         return new View(
                 pull.path("state").asText().equals("open"),
@@ -278,7 +327,7 @@ public final class GiteaServer implements TestHost {
                         .filter(status -> status.path("context").asText().equals(CodeHost.STATUS_NAME))
                         .map(status -> status.path("description").asText())
                         .collect(Collectors.joining()),
-                client.getJson(REPOSITORY_PATH + "/issues/" + number + "/comments")
+                client.getJson(getRepositoryPath() + "/issues/" + number + "/comments")
                         .findValuesAsText("body"));
     }
 
@@ -288,13 +337,20 @@ public final class GiteaServer implements TestHost {
     }
 
     @Override
+    public void killServer(Duration outage) throws IOException, InterruptedException {
+        process.killProcess(outage);
+    }
+
+    @Override
     public List<CheckResult> checkTraffic() {
         return List.of();
     }
 
     @Override
     public void close() {
-        process.close();
+        if (repository.equals(REPOSITORY)) {
+            process.close();
+        }
     }
 
     /**
@@ -309,6 +365,13 @@ public final class GiteaServer implements TestHost {
         }
     }
 
+    /** Adds the shell commands {@code script} to the repository's hook {@code name}. They run in {@link #getRepositoryDirectory}. */
+    void addHook(String name, String script) throws IOException {
+        Path file = getRepositoryDirectory().resolve("hooks/" + name + ".d/test");
+        Files.setPosixFilePermissions(
+                Files.writeString(file, "#!/bin/sh\n" + script), PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
+
     /** Runs the {@code commands} of git fast-import in the repository's files. A push takes quadratic time in its refs. */
     void importCommits(String commands) {
         Programs.runProgram(
@@ -319,8 +382,8 @@ public final class GiteaServer implements TestHost {
                 "git --git-dir=. fast-import --quiet && git --git-dir=. pack-refs --all && chown -R --reference=. .");
     }
 
-    private Path getRepositoryDirectory() {
-        return directory.resolve("data/gitea-repositories/" + REPOSITORY + ".git");
+    Path getRepositoryDirectory() {
+        return directory.resolve("data/gitea-repositories/" + repository + ".git");
     }
 
     /** Packs the refs and objects, as Gitea's periodic maintenance does. */
@@ -329,7 +392,7 @@ public final class GiteaServer implements TestHost {
     }
 
     Set<Long> listMergedNumbers() {
-        return client.listPages(REPOSITORY_PATH + "/issues?type=pulls&state=closed&limit=50", 50, "").stream()
+        return client.listPages(getRepositoryPath() + "/issues?type=pulls&state=closed&limit=50", 50, "").stream()
                 .filter(issue -> issue.at("/pull_request/merged").asBoolean())
                 .map(issue -> issue.path("number").asLong())
                 .collect(Collectors.toSet());
@@ -353,6 +416,6 @@ public final class GiteaServer implements TestHost {
 
     /** Sends a request to {@code path} of the repository. */
     JsonNode sendAsUser(String user, String method, String path, @Nullable Object body) {
-        return client.sendJson(method, REPOSITORY_PATH + path + "?sudo=" + user, body);
+        return client.sendJson(method, getRepositoryPath() + path + "?sudo=" + user, body);
     }
 }

@@ -20,7 +20,12 @@ public final class Programs {
 
     /** Runs mergeq, and returns its output. Nodes that it starts end with this JVM at the latest. */
     static String runMergeq(Iterable<String> arguments) {
-        ProcessBuilder builder = new ProcessBuilder(LAUNCHER);
+        return runMergeq(LAUNCHER, arguments);
+    }
+
+    /** Like {@link #runMergeq(Iterable)}, for the release whose program is {@code launcher}. */
+    static String runMergeq(String launcher, Iterable<String> arguments) {
+        ProcessBuilder builder = new ProcessBuilder(launcher);
         arguments.forEach(builder.command()::add);
         builder.environment()
                 .put(

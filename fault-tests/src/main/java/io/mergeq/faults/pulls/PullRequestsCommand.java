@@ -4,7 +4,6 @@ import com.google.common.base.Preconditions;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.Main;
 import io.mergeq.cli.OutputOptions;
-import io.mergeq.cli.Table;
 import io.mergeq.config.LoopbackPorts;
 import io.mergeq.faults.Directories;
 import io.mergeq.faults.FaultInjector;
@@ -65,8 +64,6 @@ public final class PullRequestsCommand implements Callable<Integer> {
     @Mixin
     private OutputOptions output = new OutputOptions();
 
-    record Result(List<CheckResult> checks, List<DelayReport.Delay> delays, List<RequestLog.Traffic> traffic) {}
-
     public static void main(String[] arguments) {
         System.exit(Main.configureCommandLine(new CommandLine(new PullRequestsCommand()))
                 .execute(arguments));
@@ -85,38 +82,17 @@ public final class PullRequestsCommand implements Callable<Integer> {
         output.getErrorWriter()
                 .printf("Running with seed %d. After a failure, the files stay in %s%n", seed, root)
                 .flush();
-        Result result = runScenarios(root);
+        PullRequestReport result = runScenarios(root);
 
-        output.printResult(result, writer -> {
-            Table checks = new Table("CHECK", "RESULT", "DETAIL");
-            result.checks().forEach(check -> checks.addRow(check.promise(), check.status(), check.detail()));
-            checks.printRows(writer);
-            Table delays = new Table("DELAY", "SAMPLES", "P50 MS", "P99 MS", "MAX MS");
-            result.delays()
-                    .forEach(delay -> delays.addRow(
-                            delay.name(), delay.sampleCount(), delay.p50Ms(), delay.p99Ms(), delay.maxMs()));
-            delays.printRows(writer);
-            if (!result.traffic().isEmpty()) {
-                Table traffic = new Table("PHASE", "SECONDS", "LANDED", "API REQUESTS", "API PER HOUR", "GIT REQUESTS");
-                result.traffic()
-                        .forEach(phase -> traffic.addRow(
-                                phase.phase(),
-                                phase.durationMs() / 1_000,
-                                phase.landedCount(),
-                                phase.apiCount(),
-                                phase.apiCount() * Duration.ofHours(1).toMillis() / phase.durationMs(),
-                                phase.gitCount()));
-                traffic.printRows(writer);
-            }
-        });
-        if (result.checks().stream().anyMatch(check -> check.status() != CheckResult.Status.HOLDS)) {
+        result.printReport(output);
+        if (!result.isSatisfied()) {
             return ExitStatus.NEGATIVE_RESULT;
         }
         Directories.deleteDirectory(root);
         return ExitStatus.SUCCESS;
     }
 
-    private Result runScenarios(Path root) throws IOException, InterruptedException {
+    private PullRequestReport runScenarios(Path root) throws IOException, InterruptedException {
         int port = LoopbackPorts.findFreeRange(1);
         TestHost host = usesGitHub
                 ? new GitHubServer(root.resolve("github"), port)
@@ -124,8 +100,8 @@ public final class PullRequestsCommand implements Callable<Integer> {
                         root.resolve("gitea"),
                         backlog.giteaUrl.orElse(GiteaServer.createLoopbackUrl(port)),
                         backlog.giteaSettingsFile);
-        Deployment.Settings settings =
-                new Deployment.Settings(seed, budget, Duration.ofSeconds(buildDurationS), !omitsBuildbot, List.of());
+        Deployment.Settings settings = new Deployment.Settings(
+                seed, budget, Duration.ofSeconds(buildDurationS), !omitsBuildbot, List.of(Scenario.NO_GROUPS_ARGUMENT));
         if (backlog.queuedCount > 0 && host instanceof GiteaServer gitea) {
             return new BacklogSetup(root, gitea, backlog, settings, connectOptions, output.getErrorWriter())
                     .runBenchmark(ratePerHour);
@@ -139,7 +115,7 @@ public final class PullRequestsCommand implements Callable<Integer> {
             }
             List<CheckResult> checks = new PullRequestRun(deployment, seed)
                     .runScenarios(scenarioCount, ratePerHour, faults, Duration.ofSeconds(faultIntervalS), budget);
-            return new Result(
+            return new PullRequestReport(
                     checks,
                     new DelayReport(deployment.getClient()).computeDelays(deployment.getPullRequests()),
                     List.of());

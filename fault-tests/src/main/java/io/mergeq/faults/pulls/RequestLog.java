@@ -66,6 +66,15 @@ record RequestLog(List<Request> requests) {
                         Math::max));
     }
 
+    /** Maps each commit to the start of the last request that has posted a status on it. */
+    Map<String, Long> computeStatusTimesMs() {
+        return requests.stream()
+                .filter(request ->
+                        request.method().equals("POST") && request.path().contains("/statuses/"))
+                .collect(Collectors.toMap(
+                        request -> request.path().replaceAll(".*/", ""), Request::startedAtMs, Math::max));
+    }
+
     Traffic computeTraffic(String phase, long startMs, long endMs, int landedCount) {
         List<Request> selected = requests.stream()
                 .filter(request -> request.startedAtMs() >= startMs && request.startedAtMs() < endMs)

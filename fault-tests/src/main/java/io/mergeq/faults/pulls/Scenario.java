@@ -10,6 +10,9 @@ import java.util.concurrent.CompletableFuture;
  * @param module the directory that it modifies
  */
 record Scenario(Deployment deployment, String author, String name, String module) {
+    /** The scenarios expect that the earlier change wins a conflict even under overload, so their cluster needs this argument. */
+    static final String NO_GROUPS_ARGUMENT = "--max-group-size=1";
+
     /** The kinds of scenario. */
     enum Kind {
         APPROVED,

@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,13 @@ final class ServerProcess implements Closeable {
 
     void restartProcess(Duration outage) throws IOException, InterruptedException {
         stopProcess();
+        Thread.sleep(outage.toMillis());
+        startProcess();
+    }
+
+    /** Ends the server with SIGKILL, and starts it again after {@code outage}. Its children continue, as after a crash. */
+    void killProcess(Duration outage) throws IOException, InterruptedException {
+        Objects.requireNonNull(process).destroyForcibly().onExit().join();
         Thread.sleep(outage.toMillis());
         startProcess();
     }

@@ -42,6 +42,9 @@ public interface TestHost extends Closeable {
     /** Creates the fork, and makes {@code main} require one approval and {@link #REQUIRED_CHECK}. */
     void protectMainline();
 
+    /** Creates the empty repository {@code name} of the same owner, and returns this host as its users see it. Closing that has no effect. */
+    TestHost createRepository(String name);
+
     long openPullRequest(String user, String branch, String baseBranch, String title);
 
     void submitReview(long number, String user, String commit, boolean approves);
@@ -66,6 +69,11 @@ public interface TestHost extends Closeable {
 
     /** Makes the host unavailable for {@code outage}. */
     void restartServer(Duration outage) throws IOException, InterruptedException;
+
+    /** Like {@link #restartServer}, but a real server gets no time to complete its requests. */
+    default void killServer(Duration outage) throws IOException, InterruptedException {
+        restartServer(outage);
+    }
 
     /** Returns the host's own checks of the traffic that it has received. */
     List<CheckResult> checkTraffic();

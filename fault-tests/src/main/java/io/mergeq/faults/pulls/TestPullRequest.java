@@ -2,6 +2,7 @@ package io.mergeq.faults.pulls;
 
 import io.mergeq.api.ApiException;
 import io.mergeq.api.BranchDetail;
+import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeState;
 import java.time.Duration;
@@ -202,7 +203,15 @@ final class TestPullRequest {
         return expectStatus("Landed as " + landedCommit);
     }
 
-    ChangeDetail awaitVerdict(ChangeState expected) {
+    TestPullRequest awaitRunningBuild() {
+        deployment.waitUntil(
+                "a build of " + this,
+                () -> findChange(attempt).orElseThrow().builds().stream()
+                        .anyMatch(build -> build.state() == BuildDetail.State.RUNNING));
+        return this;
+    }
+
+    ChangeState awaitFinalState() {
         String id = formatChangeId(attempt);
         deployment.waitUntil(
                 "the verdict of " + this,
@@ -211,7 +220,12 @@ final class TestPullRequest {
                         .getChange(id, Duration.ofSeconds(10))
                         .state()
                         .isFinal());
-        ChangeDetail change = deployment.getClient().getChange(id);
+        return deployment.getClient().getChange(id).state();
+    }
+
+    ChangeDetail awaitVerdict(ChangeState expected) {
+        awaitFinalState();
+        ChangeDetail change = deployment.getClient().getChange(formatChangeId(attempt));
         requireCondition(
                 change.state() == expected,
                 "is " + change.state() + " instead of " + expected + ": " + change.verdict());
@@ -253,7 +267,7 @@ final class TestPullRequest {
     }
 
     private String formatChangeId(int attemptNumber) {
-        return "pr-" + number + "-" + attemptNumber;
+        return deployment.getChangeIdPrefix() + "pr-" + number + "-" + attemptNumber;
     }
 
     private TestPullRequest pushRefspec(String refspec) {

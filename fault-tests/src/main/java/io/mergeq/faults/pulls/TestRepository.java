@@ -1,5 +1,6 @@
 package io.mergeq.faults.pulls;
 
+import com.google.common.collect.ImmutableMap;
 import io.mergeq.faults.git.PlantedRepository;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,9 +30,10 @@ final class TestRepository {
             exit $status
             """;
 
-    /** Takes {@code $2} seconds, or with a file {@code NAME.endless} an hour. Its processes have the tag {@code $1}. */
+    /** Takes {@code $2} seconds, or with a file {@code NAME.endless} an hour. Its processes have the tag {@code $1}. With a file {@code print-tree}, it lists its tree. */
     private static final String BUILD_SCRIPT = """
             seconds=$2
+            [ -e print-tree ] && git ls-tree HEAD
             compgen -G 'm*/*.endless' && seconds=3600
             (exec -a "$1" sleep "$seconds")
             sh check.sh
@@ -41,22 +43,28 @@ final class TestRepository {
     private final String initialCommit;
 
     TestRepository(Path directory) throws IOException {
+        this(directory, Map.of());
+    }
+
+    /** Creates the repository with the further {@code files}. */
+    TestRepository(Path directory, Map<String, String> files) throws IOException {
         this(
                 directory,
                 PlantedRepository.formatCommit(
                         "main",
                         null,
-                        Map.of(
-                                "check.sh",
-                                CHECK_SCRIPT,
-                                "build.sh",
-                                BUILD_SCRIPT,
-                                ".mergeq/targets.yaml",
-                                formatTargets(
-                                        IntStream.range(0, MODULE_COUNT)
-                                                .mapToObj(index -> "m" + index)
-                                                .toList(),
-                                        name -> name))));
+                        ImmutableMap.<String, String>builder()
+                                .put("check.sh", CHECK_SCRIPT)
+                                .put("build.sh", BUILD_SCRIPT)
+                                .put(
+                                        ".mergeq/targets.yaml",
+                                        formatTargets(
+                                                IntStream.range(0, MODULE_COUNT)
+                                                        .mapToObj(index -> "m" + index)
+                                                        .toList(),
+                                                name -> name))
+                                .putAll(files)
+                                .buildOrThrow()));
     }
 
     /** Creates another repository, whose branch {@code main} results from the {@code commands} of git fast-import. */

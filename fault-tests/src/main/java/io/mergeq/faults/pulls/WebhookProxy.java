@@ -61,8 +61,9 @@ final class WebhookProxy implements Closeable {
             case DISCONNECTED -> 0;
         };
         for (int index = 0; index < copyCount; index++) {
-            URI url =
-                    coordinatorUrls.get(random.nextInt(coordinatorUrls.size())).resolve(WebhookHint.PATH);
+            URI url = coordinatorUrls
+                    .get(random.nextInt(coordinatorUrls.size()))
+                    .resolve(WebhookHint.PATH + "?" + context.queryString());
             HttpRequest request = HttpRequest.newBuilder(url)
                     .header(WebhookHint.SIGNATURE_HEADER, String.valueOf(context.header(WebhookHint.SIGNATURE_HEADER)))
                     .POST(HttpRequest.BodyPublishers.ofByteArray(context.bodyAsBytes()))

@@ -45,7 +45,8 @@ abstract class AbstractCodeHostIT {
         deployment = new Deployment(
                 root,
                 startHost(root.resolve("host"), LoopbackPorts.findFreeRange(1)),
-                new Deployment.Settings(SEED, BUDGET, Duration.ofMillis(200), usesBuildbot(), List.of()));
+                new Deployment.Settings(
+                        SEED, BUDGET, Duration.ofMillis(200), usesBuildbot(), List.of(Scenario.NO_GROUPS_ARGUMENT)));
     }
 
     @AfterAll

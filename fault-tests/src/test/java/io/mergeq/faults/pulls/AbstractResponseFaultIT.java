@@ -149,22 +149,22 @@ abstract class AbstractResponseFaultIT {
 
     /** Returns a client with empty caches. */
     CodeHost createClient() throws IOException {
+        return CodeHosts.createClient(createConfig(), LandingConfig.DEFAULT);
+    }
+
+    CodeHostConfig createConfig() throws IOException {
         CodeHostCredentials credentials = readCredentials(root.resolve("host"));
-        return CodeHosts.createClient(
-                new CodeHostConfig(
-                        credentials instanceof CodeHostCredentials.App
-                                ? CodeHostConfig.Type.GITHUB
-                                : CodeHostConfig.Type.GITEA,
-                        proxy.getUrl(),
-                        TestHost.REPOSITORY,
-                        CodeHostConfig.DEFAULT_LABEL,
-                        proxy.getUrl(),
-                        Token.generate(),
-                        Duration.ofHours(1),
-                        credentials,
-                        Optional.empty(),
-                        CodeHostConfig.Mode.LIVE),
-                LandingConfig.DEFAULT);
+        return new CodeHostConfig(
+                credentials instanceof CodeHostCredentials.App ? CodeHostConfig.Type.GITHUB : CodeHostConfig.Type.GITEA,
+                proxy.getUrl(),
+                TestHost.REPOSITORY,
+                CodeHostConfig.DEFAULT_LABEL,
+                proxy.getUrl(),
+                Token.generate(),
+                Duration.ofHours(1),
+                credentials,
+                Optional.empty(),
+                CodeHostConfig.Mode.LIVE);
     }
 
     /** Opens an approved and labelled pull request, whose required check has {@code passed} or failed. */

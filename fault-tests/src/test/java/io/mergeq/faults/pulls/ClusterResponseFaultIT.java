@@ -45,7 +45,11 @@ class ClusterResponseFaultIT {
     private static void runScenarios(Path root, TestHost host, String statusPath)
             throws IOException, InterruptedException {
         Deployment.Settings settings = new Deployment.Settings(
-                SEED, BUDGET, Duration.ofMillis(200), false, List.of("--coordinators=1", "--workers=1"));
+                SEED,
+                BUDGET,
+                Duration.ofMillis(200),
+                false,
+                List.of("--coordinators=1", "--workers=1", Scenario.NO_GROUPS_ARGUMENT));
         try (ResponseFaultProxy proxy = new ResponseFaultProxy(
                         URI.create(host.getCloneUrl().replace("/" + TestHost.REPOSITORY + ".git", "")));
                 Deployment deployment = new Deployment(

@@ -9,16 +9,23 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
 import io.mergeq.cli.testing.InstalledPrograms;
 import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
+import io.mergeq.codehost.MergedPullRequest;
 import io.mergeq.codehost.PullRequest;
+import io.mergeq.codehost.QueueBranch;
 import io.mergeq.codehost.SetupChange;
 import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CodeHostCredentials;
+import io.mergeq.config.LandingConfig;
 import io.mergeq.config.LoopbackPorts;
+import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.Token;
+import io.mergeq.coordinator.pullrequests.RepositoryComparison;
 import io.mergeq.git.CommitFiles;
+import io.mergeq.git.RemoteQuery;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -26,13 +33,16 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client against a real Gitea, without a cluster. */
@@ -77,6 +87,9 @@ class GiteaClientIT extends AbstractResponseFaultIT {
         CodeHost client = createClient();
         PullRequest closed = readPullRequest(client, number);
         assertThat(client.readBranchUsage(closed, branch).deletable()).isFalse();
+        assertThat(client.listOpenBases(branch).values())
+                .hasSize(target.startsWith("wutong/") ? 1 : 0)
+                .allMatch("release"::equals);
         gitea.sendAsAdministrator("PATCH", "/branches/" + branch, Map.of("name", branch + "-login"));
         assertThat(client.readBranchUsage(closed, branch + "-login").deletable())
                 .isFalse();
@@ -116,6 +129,80 @@ class GiteaClientIT extends AbstractResponseFaultIT {
         assertThat(findUnmetRequirement(createClient(), number).orElse("")).endsWith("account cannot read");
         administrator.sendJson("PATCH", "/repos/wutong/backend/issues/1", Map.of("state", "closed"));
         assertThat(findUnmetRequirement(createClient(), number)).isEmpty();
+    }
+
+    /** The timeline omits code comments, so they empty whole pages. No request counts those of a pending review. */
+    @ParameterizedTest
+    @CsvSource({"COMMENT, 0", "COMMENT, 150", "PENDING, 150"})
+    void dependencyOnALaterPageOfTheTimelineBlocks(String reviewEvent, int codeCommentCount) throws IOException {
+        String branch = "timeline-" + reviewEvent + codeCommentCount;
+        // Other tests disable the tracker.
+        gitea.sendAsAdministrator(
+                "PATCH", "", Map.of("has_issues", true, "internal_tracker", Map.of("enable_issue_dependencies", true)));
+        long blocker = gitea.sendAsAdministrator("POST", "/issues", Map.of("title", "Blocker"))
+                .path("number")
+                .asLong();
+        long number = openPullRequest(branch, true);
+        for (int index = 0; index < 30; index++) {
+            gitea.sendAsAdministrator("POST", "/issues/" + number + "/comments", Map.of("body", "Comment " + index));
+        }
+        List<Map<String, Object>> codeComments =
+                Collections.nCopies(codeCommentCount, Map.of("path", branch, "new_position", 1, "body", "Typo"));
+        gitea.sendAsUser(
+                TestHost.WRITERS.get(2),
+                "POST",
+                "/pulls/" + number + "/reviews",
+                Map.of("event", reviewEvent, "body", "Review", "comments", codeComments));
+        if (reviewEvent.equals("PENDING")) {
+            Instant reviewTime = Instant.now();
+            await().until(() -> Instant.now().getEpochSecond() > reviewTime.getEpochSecond() + 1);
+        }
+        gitea.sendAsAdministrator(
+                "POST",
+                "/issues/" + number + "/dependencies",
+                Map.of("owner", "wutong", "repo", "monorepo", "index", blocker));
+        proxy.setPagesByDefault(true);
+        try {
+            assertThat(findUnmetRequirement(createClient(), number).orElse("")).startsWith("it depends on");
+        } finally {
+            proxy.setPagesByDefault(false);
+        }
+    }
+
+    @Test
+    void mergeNamesTheTipFromWhichItMovedTheBranch() throws IOException {
+        String tip = repository.createCommit("trunk", repository.getInitialCommit(), Map.of("pushed", "text"));
+        String head = repository.createCommit("forwarded", tip, Map.of("forwarded", "text"));
+        repository.runGit("push", gitea.getPushUrl(AUTHOR), "trunk", "forwarded");
+        long number = gitea.openPullRequest(AUTHOR, "forwarded", "trunk", "Forwarded");
+        gitea.sendAsAdministrator(
+                "PATCH", "", Map.of("has_pull_requests", true, "allow_fast_forward_only_merge", true));
+        await().ignoreExceptionsInstanceOf(CodeHostException.class)
+                .untilAsserted(() -> gitea.sendAsAdministrator(
+                        "POST", "/pulls/" + number + "/merge", Map.of("Do", "fast-forward-only")));
+
+        MergedPullRequest merged = createClient().findMergedPullRequest(head).orElseThrow();
+
+        assertThat(merged.fastForward()).isTrue();
+        assertThat(merged.formerTip().get()).contains(tip);
+    }
+
+    @Test
+    void gitUrlOfAForkOrOfACopyWithOtherCommitsIsAnotherRepository() throws IOException {
+        assertThat(findRepositoryDifference(gitea.getPushUrl(AUTHOR))).isEmpty();
+        assertThat(findRepositoryDifference(gitea.getPushUrl(TestHost.CONTRIBUTOR)))
+                .contains("the cluster builds and lands on guest/monorepo");
+
+        Path copy = root.resolve("copy.git");
+        repository.runGit("clone", "--bare", gitea.getPushUrl(AUTHOR), copy.toString());
+        String commit = repository.createCommit("copied", repository.getInitialCommit(), Map.of("copied", "text"));
+        repository.runGit("push", "--force", copy.toString(), "copied:main");
+        assertThat(findRepositoryDifference(copy.toString()).orElse("")).startsWith("refs/heads/main is at " + commit);
+    }
+
+    private Optional<String> findRepositoryDifference(String url) throws IOException {
+        RepositoryConfig config = RepositoryConfig.of(url).withCodeHost(createConfig(), LandingConfig.DEFAULT);
+        return RemoteQuery.queryRemote(url, new RepositoryComparison(config, createClient())::findDifference);
     }
 
     @Test
@@ -215,6 +302,19 @@ class GiteaClientIT extends AbstractResponseFaultIT {
         repository.runGit("push", gitea.getPushUrl(AUTHOR), "advanced");
         gitea.setHooksEnabled(true, "post-receive");
         assertThat(readPullRequest(createClient(), number).base().commit()).isEqualTo(tip);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"refs/heads/probe/fence", "refs/probe/fence"})
+    void findsTheCommitOfExactlyTheNamedRef(String ref) throws IOException {
+        CodeHost client = createClient();
+        assertThat(client.findRefCommit(ref)).isEmpty();
+        repository.runGit("push", gitea.getPushUrl(AUTHOR), "main:" + ref + "-longer");
+        assertThat(client.findRefCommit(ref)).isEmpty();
+
+        repository.runGit("push", gitea.getPushUrl(AUTHOR), repository.getInitialCommit() + ":" + ref);
+
+        assertThat(client.findRefCommit(ref)).contains(repository.getInitialCommit());
     }
 
     @Test
@@ -342,7 +442,12 @@ class GiteaClientIT extends AbstractResponseFaultIT {
 
     private List<SetupRequirement.Result> evaluateSetup(boolean repairs, List<SetupChange> changes) throws IOException {
         return SetupRequirement.evaluateAll(
-                createClient().listSetupRequirements(Optional.of(administratorToken), List.of()),
+                createClient()
+                        .listSetupRequirements(
+                                Optional.of(administratorToken),
+                                List.of(),
+                                Optional.empty(),
+                                List.of(new QueueBranch("", LandingConfig.DEFAULT))),
                 repairs,
                 changes::add);
     }

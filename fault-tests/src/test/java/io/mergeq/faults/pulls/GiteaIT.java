@@ -1,6 +1,7 @@
 package io.mergeq.faults.pulls;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.api.ClusterStatus;
 import io.mergeq.cli.testing.InstalledPrograms;
@@ -59,6 +60,14 @@ class GiteaIT extends AbstractCodeHostIT {
             pullRequest.enterQueue().expectStatus("Queued. No build can start: the CI system accepts no jobs.");
         });
         pullRequest.expectMerged();
+    }
+
+    @Test
+    @Order(4)
+    void connectRefusesAnotherRepository() {
+        String forkUrl = server.getCloneUrl().replace("/wutong/", "/" + TestHost.CONTRIBUTOR + "/");
+        assertThatThrownBy(() -> deployment.connectHost("--web-url=" + forkUrl))
+                .hasMessageContaining("add another repository with --repository");
     }
 
     @Test

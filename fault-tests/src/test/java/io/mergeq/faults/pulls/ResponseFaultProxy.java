@@ -52,6 +52,7 @@ final class ResponseFaultProxy implements AutoCloseable {
     private volatile Fault fault = Fault.ERROR;
     private volatile boolean replacesEachKind;
     private volatile Consumer<String> requestListener = url -> {};
+    private volatile boolean pagesByDefault;
 
     ResponseFaultProxy(URI target) {
         this.target = target;
@@ -90,6 +91,11 @@ final class ResponseFaultProxy implements AutoCloseable {
         requestListener = listener;
     }
 
+    /** Sets whether an API read without the parameter {@code page} gets the first page. */
+    void setPagesByDefault(boolean enabled) {
+        pagesByDefault = enabled;
+    }
+
     /** Returns whether the scheduled fault has occurred. */
     boolean cancelFault() {
         return remainingCount.getAndSet(-1) < 0;
@@ -118,6 +124,13 @@ final class ResponseFaultProxy implements AutoCloseable {
         return index % FAULT_PERIOD == 0 ? FAULT_SEQUENCE.get(index / FAULT_PERIOD % FAULT_SEQUENCE.size()) : null;
     }
 
+    private String formatQuery(Context context) {
+        String query = context.queryString() == null ? "" : "?" + context.queryString();
+        return pagesByDefault && context.queryParam("page") == null
+                ? query + (query.isEmpty() ? "?" : "&") + "page=1"
+                : query;
+    }
+
     private void forwardRequest(Context context) throws IOException, InterruptedException {
         requestListener.accept(context.fullUrl());
         Fault applied = selectFault(context);
@@ -125,9 +138,8 @@ final class ResponseFaultProxy implements AutoCloseable {
             context.status(applied == Fault.ERROR ? 500 : 404);
             return;
         }
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(target
-                        + context.req().getRequestURI()
-                        + (context.queryString() == null ? "" : "?" + context.queryString())))
+        HttpRequest.Builder request = HttpRequest.newBuilder(
+                        URI.create(target + context.req().getRequestURI() + formatQuery(context)))
                 .method(context.req().getMethod(), HttpRequest.BodyPublishers.ofByteArray(context.bodyAsBytes()));
         for (String name : List.of("Authorization", "Accept", "Content-Type", "Content-Encoding", "Git-Protocol")) {
             Optional.ofNullable(context.header(name)).ifPresent(value -> request.header(name, value));

@@ -1,10 +1,15 @@
 package io.mergeq.faults.pulls;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import io.mergeq.api.ApiJson;
+import io.mergeq.api.BranchSubmitRequest;
+import io.mergeq.api.QueueDetail;
 import io.mergeq.api.UserDetail;
+import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.cluster.LocalCluster;
 import io.mergeq.cli.cluster.NodeRole;
 import io.mergeq.cli.testing.Browser;
@@ -28,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
@@ -129,6 +135,28 @@ class SignInIT {
 
     @Test
     @Order(2)
+    void userSeesOnlyTheQueuesOfRepositoriesThatGiteaAdmitsThemTo() throws Exception {
+        GiteaServer tools = deployment.createRepository("tools").queryHost(GiteaServer.class::cast);
+        deployment.runMergeq(List.of(
+                "connect",
+                "--repository=" + tools.getCloneUrl(),
+                "--worker-repository=" + tools.makePrivate("reader"),
+                Iterables.getLast(tools.getConnectArguments())));
+        // This also makes that coordinator open the repository.
+        assertThatThrownBy(() -> createClient("cluster/client.yaml")
+                        .forQueue("tools")
+                        .submitBranch(new BranchSubmitRequest("bypass", "main")))
+                .hasMessageContaining("pull request");
+
+        runLogin(root, signIn(queueUrl, "reader", "").uri().getFragment().replace("sign-in=", ""));
+
+        assertThat(createClient("login.yaml").getQueues().listQueues().queues())
+                .map(QueueDetail::name)
+                .containsExactly("tools");
+    }
+
+    @Test
+    @Order(3)
     void signInEndsOnThePageWhereItBeganEvenWithoutTheFirstCoordinator(@TempDir Path profileDirectory)
             throws IOException {
         String user = TestHost.WRITERS.get(3);
@@ -156,6 +184,15 @@ class SignInIT {
             browser.waitForText("#user", user);
             assertThat(browser.driver.getCurrentUrl()).isEqualTo(pageUrl);
         }
+    }
+
+    private QueueClient createClient(String configFile) {
+        return new QueueClient(
+                new ClientConfig(
+                        List.of(queueUrl),
+                        ClientConfig.load(root.resolve(configFile)).token(),
+                        Optional.empty()),
+                Duration.ofMinutes(1));
     }
 
     private UserDetail runLogin(Path root, String code) throws Exception {

@@ -1,7 +1,6 @@
 package io.mergeq.git.history;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import io.mergeq.git.CommitWriter;
 import io.mergeq.git.ComputedBase;
 import io.mergeq.git.GitChange;
@@ -25,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * commits that it holds. Git lacks that ancestry, so its merges apply squashed commits a second time.
  */
 public final class BaseCalculator {
+    private final BranchRepair repair;
     private final Mirror mirror;
     private final TreeMerger merger;
     private final CommitGraph graph;
@@ -36,33 +36,29 @@ public final class BaseCalculator {
     private final Map<Commit, CommitSet> landings;
 
     private final List<ComputedBase.Step> steps = new ArrayList<>();
+    private boolean hasConflictingTips;
 
-    private BaseCalculator(
-            Mirror mirror,
-            CommitGraph graph,
-            LandedCommits.Branch branch,
-            CommitSet ownCommits,
-            Map<Commit, CommitSet> landings) {
-        this.mirror = mirror;
+    private BaseCalculator(BranchRepair repair, CommitSet ownCommits, Map<Commit, CommitSet> landings) {
+        this.repair = repair;
+        this.mirror = repair.mirror();
         this.merger = new TreeMerger(mirror);
-        this.graph = graph;
-        this.branch = branch;
+        this.graph = repair.graph();
+        this.branch = repair.branch();
         this.ownCommits = ownCommits;
         this.otherCommits = graph.findAncestors(branch.head()).minus(ownCommits).addAncestors();
         this.landings = landings;
     }
 
     /**
-     * Returns the change {@code name} that consists of {@code ownCommits} of {@code branch}.
+     * Returns the change {@code name} that consists of {@code ownCommits} of the branch of {@code repair}.
      *
      * @throws UnclearContentException if no base separates them from the other commits
      */
-    public static GitChange createChange(
-            Mirror mirror, CommitGraph graph, String name, LandedCommits.Branch branch, CommitSet ownCommits)
-            throws GitException {
+    public static GitChange createChange(String name, BranchRepair repair, CommitSet ownCommits) throws GitException {
+        LandedCommits.Branch branch = repair.branch();
         return ownCommits.isEmpty()
                 ? new GitChange(name, branch.head(), List.of(branch.head()))
-                : new BaseCalculator(mirror, graph, branch, ownCommits, branch.mergedLandings()).computeChange(name);
+                : new BaseCalculator(repair, ownCommits, branch.mergedLandings()).computeChange(name);
     }
 
     private GitChange computeChange(String name) throws GitException {
@@ -72,24 +68,27 @@ public final class BaseCalculator {
             }
         }
         steps.clear();
+        hasConflictingTips = false;
         List<String> baseCommits = findIndependentTips(otherCommits);
         if (baseCommits.isEmpty()) {
-            throw new UnclearContentException("has no commit in common with the mainline");
+            throw repair.createRefusal("has no commit in common with the mainline");
         }
         CommitSet mergeBases =
                 graph.findAncestors(branch.head()).intersect(branch.mainline()).findTips();
         CommitSet revertedCommits = ownCommits.intersect(otherCommits);
         String base = revertCommits(mergeTips(otherCommits), revertedCommits.minus(addVirtualAncestors(mergeBases)));
+        boolean differsFromGit = !steps.isEmpty() && !base.equals(findTreeOfGitMerge(baseCommits));
+        if (hasConflictingTips && !differsFromGit) {
+            // Git's own virtual base also represents the conflicts that have no markers.
+            steps.clear();
+        }
         return new GitChange(
                 name,
                 branch.head(),
                 baseCommits,
                 otherCommits.findTips().minus(graph.selectCommits(baseCommits)).listIds(),
                 mergeBases.listIds(),
-                new ComputedBase(
-                        steps,
-                        revertedCommits.listIds(),
-                        !steps.isEmpty() && !base.equals(findTreeOfGitMerge(baseCommits))),
+                new ComputedBase(steps, revertedCommits.listIds(), differsFromGit),
                 "",
                 "",
                 "",
@@ -99,7 +98,7 @@ public final class BaseCalculator {
 
     private @Nullable String findTreeOfGitMerge(List<String> commits) throws GitException {
         try {
-            return new BaseCalculator(mirror, graph, branch, ownCommits, Map.of())
+            return new BaseCalculator(repair, ownCommits, Map.of())
                     .mergeTips(graph.selectCommits(commits).addAncestors());
         } catch (UnclearContentException e) {
             return null;
@@ -113,20 +112,17 @@ public final class BaseCalculator {
             String problem = "contains the reverted commit " + commit.id()
                     + ", which cannot be separated from the later commits of other changes";
             if (commit.parents().size() == 1) {
-                result = addStep(commit.id(), result, commit.parents().get(0), problem);
-            } else if (!isAutomaticMerge(commit)) {
-                throw new UnclearContentException(problem);
+                TreeMerger.Merge merge =
+                        addStep(commit.id(), result, commit.parents().get(0));
+                if (!merge.clean()) {
+                    throw repair.createRefusal(problem + " (" + merge.describeFailure() + ")");
+                }
+                result = merge.tree();
+            } else if (!merger.isAutomaticMerge(commit.id(), commit.parents())) {
+                throw repair.createRefusal(problem);
             }
         }
         return result;
-    }
-
-    /** Returns whether {@code commit} has no edits besides those of its parents. */
-    private boolean isAutomaticMerge(Commit commit) throws GitException {
-        List<String> parents = commit.parents();
-        return parents.size() == 2
-                && merger.mergeCommit(mirror.readTreeId(parents.get(0)), parents.subList(0, 1), parents.get(1))
-                        .hasTree(mirror.readTreeId(commit.id()));
     }
 
     /** Throws if the author's merge {@code commit} is wrong because git did not know which commits a landing holds. */
@@ -159,16 +155,15 @@ public final class BaseCalculator {
             expectedConflicts.addAll(expected.conflictingPaths());
             gitConflicts.addAll(git.conflictingPaths());
         }
-        // The author has decided the paths in which both merges conflict, and may have edited those in which they
-        // agree.
-        Set<String> paths = Sets.difference(
-                Sets.intersection(
-                        Sets.union(listModifiedPaths(expectedTree, commit.id()), expectedConflicts),
-                        Sets.union(
-                                listModifiedPaths(expectedTree, gitTree), Sets.union(expectedConflicts, gitConflicts))),
-                Sets.intersection(expectedConflicts, gitConflicts));
+        Set<String> paths = new MergeErrors(mirror)
+                .findPaths(
+                        new TreeMerger.Merge(
+                                expectedTree, expectedConflicts.isEmpty(), List.copyOf(expectedConflicts), ""),
+                        new TreeMerger.Merge(gitTree, gitConflicts.isEmpty(), List.copyOf(gitConflicts), ""),
+                        commit.id(),
+                        branch.head());
         if (!paths.isEmpty()) {
-            throw new UnclearContentException("contains the merge " + commit.id()
+            throw repair.createMergeRefusal("contains the merge " + commit.id()
                     + ", in which git applied squashed commits a second time to " + ModifiedPaths.formatPaths(paths));
         }
     }
@@ -179,7 +174,10 @@ public final class BaseCalculator {
                 .splitFields());
     }
 
-    /** Returns the commit or tree that combines {@code commits}, which include their ancestors. */
+    /**
+     * Returns the commit or tree that combines {@code commits}, which include their ancestors. As in git's virtual merge base, a
+     * conflict keeps its markers, so a merge with this base is clean there only if both sides have resolved it equally.
+     */
     private String mergeTips(CommitSet commits) throws GitException {
         List<String> tips = findIndependentTips(commits);
         if (tips.isEmpty()) {
@@ -189,23 +187,22 @@ public final class BaseCalculator {
         CommitSet merged = findVirtualAncestors(result);
         for (String tip : tips.subList(1, tips.size())) {
             CommitSet ancestors = findVirtualAncestors(tip);
-            result = addStep(
-                    mergeTips(merged.intersect(ancestors)),
-                    result,
-                    tip,
-                    "is based on the commits " + tips.get(0) + " and " + tip + ", which conflict");
+            TreeMerger.Merge merge = addStep(mergeTips(merged.intersect(ancestors)), result, tip);
+            if (!merge.error().isEmpty()) {
+                throw repair.createRefusal("is based on the commits " + tips.get(0) + " and " + tip
+                        + ", which do not merge (" + merge.error() + ")");
+            }
+            hasConflictingTips |= !merge.clean();
+            result = merge.tree();
             merged = merged.plus(ancestors);
         }
         return result;
     }
 
-    private String addStep(String base, String ours, String theirs, String problem) throws GitException {
+    private TreeMerger.Merge addStep(String base, String ours, String theirs) throws GitException {
         TreeMerger.Merge merge = merger.mergeTrees(base, ours, theirs);
-        if (!merge.clean()) {
-            throw new UnclearContentException(problem + " (" + merge.describeFailure() + ")");
-        }
         steps.add(new ComputedBase.Step(base, ours, theirs, merge.tree()));
-        return merge.tree();
+        return merge;
     }
 
     /** Returns the tips of {@code commits} that no landing among them holds. Those on the mainline are last. */

@@ -4,7 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.ModifiedPaths.Diff;
@@ -57,7 +57,11 @@ public final class CommitGraph {
             String committer,
             @Nullable ChangeId change,
             List<String> listedCommits,
-            List<String> namedReverts) {}
+            List<String> namedReverts) {
+        public boolean isMerge() {
+            return parents.size() > 1;
+        }
+    }
 
     /** An immutable set of the graph's commits. It iterates over parents first. */
     public final class CommitSet implements Iterable<Commit> {
@@ -175,7 +179,7 @@ public final class CommitGraph {
         Interner<String> strings = Interners.newStrongInterner();
         new CommitReader(git)
                 .readCommits(
-                        listCommits(git, revisions, reservation),
+                        listCommits(git, mainline, revisions, reservation),
                         COMMIT_FIELDS,
                         row -> commits.add(parseCommit(row, strings)));
         return new CommitGraph(commits);
@@ -183,7 +187,7 @@ public final class CommitGraph {
 
     /** Returns the lines of {@code git rev-list} for {@code revisions}, parents first, once {@code reservation} covers them. */
     private static Iterable<String> listCommits(
-            Git git, List<String> revisions, GraphBudget.Reservation reservation, String... options)
+            Git git, String mainline, List<String> revisions, GraphBudget.Reservation reservation, String... options)
             throws GitException {
         String input = String.join("\n", revisions) + "\n";
         List<String> arguments = Lists.newArrayList("rev-list", "--topo-order", "--reverse", "--stdin");
@@ -194,8 +198,10 @@ public final class CommitGraph {
         String output =
                 git.runUnchecked(input, limitedArguments).requireSuccess().output();
         if (output.lines().count() > freeCount) {
-            reservation.reserveCommits(Integer.parseInt(
-                    git.runWithInput(input, "rev-list", "--count", "--stdin").getFirstLine()));
+            reservation.reserveCommits(
+                    Integer.parseInt(git.runWithInput(input, "rev-list", "--count", "--stdin")
+                            .getFirstLine()),
+                    mainline);
             output = git.runUnchecked(input, arguments).requireSuccess().output();
         }
         return CommitReader.splitIds(output);
@@ -210,7 +216,7 @@ public final class CommitGraph {
         Map<String, Boolean> reachesMainlineById = new HashMap<>();
         Set<String> boundary = new LinkedHashSet<>();
         List<String> roots = new ArrayList<>();
-        for (String line : listCommits(git, revisions, reservation, "--parents")) {
+        for (String line : listCommits(git, mainline, revisions, reservation, "--parents")) {
             List<String> ids = ID_SPLITTER.splitToList(line);
             List<String> parents = ids.subList(1, ids.size());
             parents.stream().filter(id -> !reachesMainlineById.containsKey(id)).forEachOrdered(boundary::add);
@@ -306,6 +312,23 @@ public final class CommitGraph {
                     .ifPresent(parent -> commitsByDiff.put(new Diff(parent, commit.id()), commit));
         }
         return commitsByDiff;
+    }
+
+    /** Returns consecutive diffs from {@code start} to {@code end}: one for each commit on a path between them, or else only one. */
+    List<Diff> listSteps(String start, String end) {
+        CommitSet descendants = selectCommits(List.of(start)).addDescendants();
+        List<Diff> steps = new ArrayList<>();
+        for (String id = end;
+                !id.equals(start);
+                id = steps.get(steps.size() - 1).base()) {
+            Optional<String> parent = streamIndexes(List.of(id))
+                    .mapToObj(commits::get)
+                    .flatMap(commit -> commit.parents().stream())
+                    .filter(descendants::contains)
+                    .findFirst();
+            steps.add(new Diff(parent.orElse(start), id));
+        }
+        return Lists.reverse(steps);
     }
 
     /** Returns the id of the oldest commit. */

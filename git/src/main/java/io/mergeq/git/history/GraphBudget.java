@@ -32,13 +32,15 @@ public final class GraphBudget {
         }
 
         /**
-         * Waits until this share is {@code count}.
+         * Waits until this share is {@code count}, for a graph of the commit {@code mainline}.
          *
          * @throws UnclearContentException if {@code count} exceeds the whole budget
          */
-        void reserveCommits(int count) throws GitException {
+        void reserveCommits(int count, String mainline) throws GitException {
             if (count > maxCommitCount) {
-                throw new UnclearContentException("left the mainline more than " + maxCommitCount + " commits ago");
+                throw new UnclearContentException(
+                        "left the mainline more than " + maxCommitCount + " commits ago",
+                        "git rebase --reapply-cherry-picks " + BranchRepair.formatId(mainline));
             }
             close();
             try {

@@ -4,10 +4,10 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitChangeProto;
 import io.mergeq.git.GitException;
@@ -43,13 +43,20 @@ public final class LandedCommits {
     private final RevertFinder reverts;
     private final ReapplicationFinder reapplications;
     private final Map<String, List<String>> commitsByLanding = new HashMap<>();
+    private final Map<Commit, List<FileChange>> changesByCommit = new HashMap<>();
     private final ListMultimap<String, String> commitsByHostMerge = ArrayListMultimap.create();
 
     /** The landings without a record, each with a commit of a branch that has the same author and time. */
     private final Map<Commit, Commit> unknownLandings = new LinkedHashMap<>();
 
-    /** {@code lastCommit} is the last one in a commit's chain of reverts, or that commit itself. */
-    private record RevertState(boolean reverted, Commit lastCommit) {}
+    /**
+     * Whether a commit is exactly reverted.
+     *
+     * @param lastCommit the last one in its chain of reverts, or that commit itself
+     * @param doubt describes a commit of that chain that is not the exact revert which its message claims
+     */
+    record RevertState(
+            boolean reverted, Commit lastCommit, @Nullable String doubt) {}
 
     /** Finds a final change. */
     public interface ChangeLookup {
@@ -58,7 +65,7 @@ public final class LandedCommits {
     }
 
     /**
-     * The state of a branch on one mainline commit.
+     * The state of a branch on the mainline commit {@code tip}.
      *
      * @param mainline the ancestors of that commit
      * @param landings maps each landing, also a reverted one, to the commits of the branch that it holds; oldest first
@@ -67,6 +74,7 @@ public final class LandedCommits {
      */
     public record Branch(
             String head,
+            String tip,
             CommitSet mainline,
             CommitSet unlanded,
             Map<Commit, CommitSet> landings,
@@ -136,7 +144,7 @@ public final class LandedCommits {
                 unlanded = unlanded.minus(entry.getValue());
             }
         }
-        return new Branch(head, tipAncestors, unlanded, landings, mergedLandings);
+        return new Branch(head, tip, tipAncestors, unlanded, landings, mergedLandings);
     }
 
     /**
@@ -160,10 +168,44 @@ public final class LandedCommits {
     }
 
     /**
-     * Throws if {@code ownCommits} of {@code branch} were reverted, and another commit has applied some of their edits again. The
+     * Returns the landings of commits of {@code branch} that would not land again with it, oldest first. A merge commit counts unless
+     * the branch has it, because the branch is then like any other that has left the mainline later.
+     */
+    List<Commit> listInheritedLandings(Branch branch) {
+        CommitSet headAncestors = graph.findAncestors(branch.head());
+        CommitSet allCommits = graph.getCommits();
+        CommitSet remainingCommits = headAncestors.minus(branch.unlanded());
+        boolean isOnMainline = headAncestors.minus(branch.mainline()).isEmpty();
+        List<Commit> landings = new ArrayList<>();
+        for (Commit commit : Lists.reverse(branch.mainline().stream().toList())) {
+            CommitSet listed = branch.landings().get(commit);
+            if (listed != null) {
+                // Only the latest landing of a commit counts.
+                if (!listed.intersect(remainingCommits).isEmpty()) {
+                    landings.add(commit);
+                }
+                remainingCommits = remainingCommits.minus(listed);
+            } else if (commit.change() != null
+                    && commit.isMerge()
+                    && !isOnMainline
+                    && !headAncestors.contains(commit.id())
+                    // A commit outside the graph precedes the branch's fork point.
+                    && Stream.concat(
+                                    commit.listedCommits().stream(),
+                                    Stream.of(commit.parents().get(1)))
+                            .anyMatch(id -> headAncestors.contains(id) || !allCommits.contains(id))) {
+                landings.add(commit);
+            }
+        }
+        return Lists.reverse(landings);
+    }
+
+    /**
+     * Throws if {@code ownCommits} of the branch of {@code repair} were reverted, and another commit has applied some of their edits again. The
      * history does not tell whether that commit replaces them, and omits the other edits on purpose.
      */
-    public void requireNoReapplication(Branch branch, CommitSet ownCommits) throws GitException {
+    public void requireNoReapplication(BranchRepair repair, CommitSet ownCommits) throws GitException {
+        Branch branch = repair.branch();
         CommitSet branchCommits = graph.findAncestors(branch.head()).minus(branch.mainline());
         for (Map.Entry<Commit, CommitSet> entry : branch.landings().entrySet()) {
             Commit landing = entry.getKey();
@@ -179,9 +221,11 @@ public final class LandedCommits {
                 if (!branch.landings().containsKey(commit)
                         && !findRevertState(commit, branch.mainline(), branchCommits)
                                 .reverted()) {
-                    throw new UnclearContentException("contains the reverted commit "
-                            + listed.listIds().get(0) + ", some of whose edits commit " + commit.id()
-                            + " has applied again (" + formatPaths(landing) + ")");
+                    throw repair.createRefusal(
+                            "contains the reverted commit "
+                                    + listed.listIds().get(0) + ", some of whose edits commit " + commit.id()
+                                    + " has applied again (" + formatPaths(landing) + ")",
+                            listed);
                 }
             }
         }
@@ -195,23 +239,46 @@ public final class LandedCommits {
                 && !landed.build().equals(BuildId.UNKNOWN);
     }
 
-    /** Throws if one of the unlanded {@code ownCommits} of {@code branch} was in a landing of which the queue has no record. */
-    void requireRecordedLandings(Branch branch, CommitSet ownCommits) {
-        branch.landings().forEach((landing, listed) -> {
-            List<String> ids = listed.intersect(ownCommits).listIds();
-            if (!ids.isEmpty() && landing.change() != null && !isRecordedPush(landing.change())) {
-                throw new UnclearContentException(
-                        "contains the reverted commit " + ids.get(0) + ", which landed in commit " + landing.id()
-                                + " as change " + landing.change() + ", and the queue has no record of that push");
+    /** Throws if one of the unlanded {@code ownCommits} of the branch of {@code repair} was in a landing of which the queue has no record. */
+    void requireRecordedLandings(BranchRepair repair, CommitSet ownCommits) throws GitException {
+        for (Map.Entry<Commit, CommitSet> entry : repair.branch().landings().entrySet()) {
+            Commit landing = entry.getKey();
+            CommitSet listed = entry.getValue().intersect(ownCommits);
+            if (!listed.isEmpty() && landing.change() != null && !isRecordedPush(landing.change())) {
+                throw repair.createRefusal(
+                        "contains the reverted commit " + listed.listIds().get(0) + ", which landed in commit "
+                                + landing.id() + " as change " + landing.change()
+                                + ", and the queue has no record of that push",
+                        listed);
             }
-        });
+        }
     }
 
     /** Returns the commit that has last reverted {@code landing} of {@code branch}, unless that was undone. */
     public Optional<Commit> findRevert(Branch branch, Commit landing) throws GitException {
-        RevertState state = findRevertState(
-                landing, branch.mainline(), graph.findAncestors(branch.head()).minus(branch.mainline()));
+        RevertState state = findRevertState(branch, landing);
         return state.reverted() ? Optional.of(state.lastCommit()) : Optional.empty();
+    }
+
+    RevertState findRevertState(Branch branch, Commit landing) throws GitException {
+        return findRevertState(
+                landing, branch.mainline(), graph.findAncestors(branch.head()).minus(branch.mainline()));
+    }
+
+    /** Returns the files in which each of {@code commits} differs from its first parent. The changes of a stack share them. */
+    Map<Commit, List<FileChange>> readChanges(List<Commit> commits) throws GitException {
+        List<Commit> unread = commits.stream()
+                .filter(commit -> !changesByCommit.containsKey(commit))
+                .toList();
+        if (!unread.isEmpty()) {
+            List<List<FileChange>> changes = FileChange.readChanges(
+                    mirror.getGit(),
+                    Lists.transform(unread, commit -> new Diff(commit.parents().get(0), commit.id())));
+            for (int index = 0; index < unread.size(); index++) {
+                changesByCommit.put(unread.get(index), changes.get(index));
+            }
+        }
+        return Maps.toMap(commits, commit -> changesByCommit.getOrDefault(commit, List.of()));
     }
 
     private String formatPaths(Commit commit) throws GitException {
@@ -220,14 +287,16 @@ public final class LandedCommits {
     }
 
     /** Throws if a landing without a record may hold one of {@code ownCommits}, and is not one of {@code pendingIds}. */
-    public void requireKnownLandings(CommitSet ownCommits, Set<ChangeId> pendingIds) {
-        unknownLandings.forEach((landing, commit) -> {
+    public void requireKnownLandings(BranchRepair repair, CommitSet ownCommits, Set<ChangeId> pendingIds)
+            throws GitException {
+        for (Map.Entry<Commit, Commit> entry : unknownLandings.entrySet()) {
+            Commit landing = entry.getKey();
+            Commit commit = entry.getValue();
             if (ownCommits.contains(commit.id()) && !pendingIds.contains(landing.change())) {
-                throw new UnclearContentException(
-                        "contains commit " + commit.id() + ", which may have landed in commit " + landing.id()
-                                + ", but the queue has no record of change " + landing.change());
+                throw repair.createRefusal("contains commit " + commit.id() + ", which may have landed in commit "
+                        + landing.id() + ", but the queue has no record of change " + landing.change());
             }
-        });
+        }
     }
 
     /**
@@ -247,6 +316,7 @@ public final class LandedCommits {
             Map<String, RevertState> statesByRevert)
             throws GitException {
         Commit lastCommit = commit;
+        String doubt = null;
         for (RevertFinder.Revert revert : reverts.findReverts(commit)) {
             String id = revert.commit().id();
             if (!visible.contains(id) || branchCommits.containsAny(listCommits(revert.commit()))) {
@@ -262,17 +332,21 @@ public final class LandedCommits {
                         statesByRevert);
                 statesByRevert.put(id, state);
             }
-            lastCommit = state.lastCommit();
-            if (!state.reverted()) {
-                if (!revert.exact() && (removal == null || !reapplications.restoresAllEdits(removal, revert.diff()))) {
-                    throw new UnclearContentException("contains landed commits whose state is unknown: commit " + id
-                            + " names commit " + commit.id() + " as reverted, but is not its exact revert ("
-                            + formatPaths(commit) + ")");
-                }
-                return new RevertState(true, lastCommit);
+            if (state.reverted()) {
+                lastCommit = state.lastCommit();
+                doubt = doubt == null ? state.doubt() : doubt;
+                continue;
             }
+            boolean isComplete =
+                    revert.exact() || (removal != null && reapplications.restoresAllEdits(removal, revert.diff()));
+            String claim =
+                    "commit " + id + " names commit " + commit.id() + " as reverted, but is not its exact revert";
+            if (isComplete || removal != null) {
+                return new RevertState(true, state.lastCommit(), isComplete ? state.doubt() : claim);
+            }
+            doubt = claim;
         }
-        return new RevertState(false, lastCommit);
+        return new RevertState(false, lastCommit, doubt);
     }
 
     /** Returns the commits that {@code commit} has landed. */

@@ -1,5 +1,6 @@
 package io.mergeq.git.history;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
@@ -13,8 +14,10 @@ import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.OutputLimitException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The hash codes of the lines that a diff adds and removes, in all its files and in each of its hunks. A binary file's line is its id. */
@@ -24,18 +27,10 @@ record LineChanges(Multiset<Integer> added, Multiset<Integer> removed, ListMulti
     private static final int MAX_PATCH_BYTES = 32 << 20;
     private static final Pattern COMMIT_ID = Pattern.compile("[0-9a-f]{40}");
 
-    /** Omits the lines without a letter or digit, which unrelated edits share. */
-    record Hunk(Multiset<Integer> added, Multiset<Integer> removed) {
-        Hunk() {
-            this(HashMultiset.create(), HashMultiset.create());
-        }
+    /** A new element of a list adds a comma to the previous one. */
+    private static final CharMatcher LINE_END = CharMatcher.whitespace().or(CharMatcher.is(','));
 
-        boolean containsLines(Hunk other) {
-            return !(other.added.isEmpty() && other.removed.isEmpty())
-                    && Multisets.containsOccurrences(added, other.added)
-                    && Multisets.containsOccurrences(removed, other.removed);
-        }
-    }
+    private static final Pattern HUNK_HEADER = Pattern.compile("@@ -(\\d+)(?:,(\\d+))? \\+(\\d+)(?:,(\\d+))? @@");
 
     /** Returns one element for each of {@code diffs}, or none if their patches are too large to read. */
     static List<LineChanges> readChanges(Git git, List<ModifiedPaths.Diff> diffs) throws GitException {
@@ -68,7 +63,8 @@ record LineChanges(Multiset<Integer> added, Multiset<Integer> removed, ListMulti
                 int hashCode = line.substring(1).hashCode();
                 (line.startsWith("+") ? last.added : last.removed).add(hashCode);
                 if (line.chars().anyMatch(Character::isLetterOrDigit)) {
-                    (line.startsWith("+") ? hunk.added : hunk.removed).add(hashCode);
+                    (line.startsWith("+") ? hunk.added() : hunk.removed())
+                            .add(LINE_END.trimTrailingFrom(line.substring(1)).hashCode());
                 }
             } else if (COMMIT_ID.matcher(line).matches()) {
                 changes.add(new LineChanges(HashMultiset.create(), HashMultiset.create(), ArrayListMultimap.create()));
@@ -82,17 +78,27 @@ record LineChanges(Multiset<Integer> added, Multiset<Integer> removed, ListMulti
                         .map(MatchResult::group)
                         .toList();
             } else if (line.startsWith("@@") || line.startsWith("Binary files ")) {
-                hunk = new Hunk();
+                Matcher header = HUNK_HEADER.matcher(line);
+                hunk = header.lookingAt()
+                        ? new Hunk(parseRange(header, 1), parseRange(header, 3))
+                        : new Hunk(Hunk.Range.NONE, Hunk.Range.NONE);
                 LineChanges last = changes.get(changes.size() - 1);
                 last.hunksByFile.put(fileHeader, hunk);
-                if (!line.startsWith("@@")) {
-                    hunk.added.add(objectIds.hashCode());
+                if (hunk.isBinary()) {
+                    hunk.added().add(objectIds.hashCode());
                     last.removed.add(objectIds.get(0).hashCode());
                     last.added.add(objectIds.get(1).hashCode());
                 }
             }
         }
         return changes;
+    }
+
+    /** Git numbers the first line of a range from 1, and names the line before an empty range. */
+    private static Hunk.Range parseRange(Matcher header, int group) {
+        int count = Integer.parseInt(Objects.requireNonNullElse(header.group(group + 1), "1"));
+        int start = Integer.parseInt(header.group(group)) - Math.min(count, 1);
+        return new Hunk.Range(start, start + count);
     }
 
     /** Returns whether a hunk of this diff has all lines of some hunk of {@code other} in the same file. */
@@ -104,8 +110,8 @@ record LineChanges(Multiset<Integer> added, Multiset<Integer> removed, ListMulti
     boolean repeatsAnyHunk(LineChanges other) {
         return matchesAnyHunk(
                 other,
-                (hunk, original) -> hunk.containsLines(original)
-                        && (original.added.size() + original.removed.size() > 1 || hunk.equals(original)));
+                (hunk, original) ->
+                        hunk.containsLines(original) && (original.countLines() > 1 || hunk.countLines() == 1));
     }
 
     private boolean matchesAnyHunk(LineChanges other, BiPredicate<Hunk, Hunk> condition) {

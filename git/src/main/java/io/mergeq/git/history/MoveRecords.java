@@ -1,7 +1,9 @@
 package io.mergeq.git.history;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
-import io.mergeq.core.queue.ChangeId;
+import com.google.common.collect.Sets;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.git.CommitWriter;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
@@ -18,10 +20,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The facts about moves of the mainline that its history does not show. They are refs on the remote, so a restore does not lose
  * them. Each is a chain of commits without files, whose messages have only ids, so it keeps no removed content.
+ * Each mirror has a copy, because a rollback of the remote can lose them.
  */
 public record MoveRecords(Mirror mirror) {
-    private static final String REMOVED_PREFIX = "refs/mergeq/removed/";
-    private static final String UNSEEN_PREFIX = "refs/mergeq/unseen/";
+    private static final String REMOVED_NAME = "removed/";
+    private static final String UNSEEN_NAME = "unseen/";
 
     // These lines follow a landing. Each id has its own line, because hooks may limit the length of a line.
     private static final String CHANGE_PREFIX = "Change: ";
@@ -38,6 +41,18 @@ public record MoveRecords(Mirror mirror) {
     /** A commit that a force-push removed. {@code change} and {@code listedCommits} come from the trailers of a landing. */
     public record RemovedCommit(String id, @Nullable ChangeId change, List<String> listedCommits) {}
 
+    /** {@code lostRecords} are those of {@code records} that only the mirror has. */
+    private record Listing(Set<String> lostRecords, Set<String> records) {}
+
+    /** Copies new records to the mirror, and pushes those that the remote has lost. */
+    public void synchronizeRecords() throws GitException {
+        for (String prefix : List.of(getPrefix(REMOVED_NAME), getPrefix(UNSEEN_NAME))) {
+            for (String id : fetchRecords(prefix).lostRecords()) {
+                mirror.pushRefs(List.of(id + ":" + prefix + id), PUSH_TIMEOUT).requireSuccess();
+            }
+        }
+    }
+
     /** Records the commits that the move from {@code oldCommit} to the fetched {@code tip} removes, if any. */
     public void recordRemovedCommits(String oldCommit, String tip) throws GitException {
         List<String> entries = new ArrayList<>();
@@ -50,18 +65,20 @@ public record MoveRecords(Mirror mirror) {
         } else {
             entries.add(oldCommit);
         }
-        pushRecord(REMOVED_PREFIX, "Commits that a force-push removed", entries, tip);
+        pushRecord(getPrefix(REMOVED_NAME), "Commits that a force-push removed", entries, tip);
     }
 
     /** Records the commits that the fetched {@code tip} has gained since {@code oldCommit}, the tip in a restored state. */
     public void recordUnseenCommits(String oldCommit, String tip) throws GitException {
         String range = mirror.tryFetchCommits(List.of(oldCommit)) ? oldCommit + ".." + tip : tip;
-        pushRecord(UNSEEN_PREFIX, "Commits that a restored queue has not seen arrive", listCommits(range), tip);
+        pushRecord(
+                getPrefix(UNSEEN_NAME), "Commits that a restored queue has not seen arrive", listCommits(range), tip);
     }
 
-    public List<RemovedCommit> readRemovedCommits() throws GitException {
+    /** Omits the commits that have returned to the fetched {@code tip}, because an undone force-push or an outdated read recorded them. */
+    public List<RemovedCommit> readRemovedCommits(String tip) throws GitException {
         List<RemovedCommit> commits = new ArrayList<>();
-        for (String line : readLines(REMOVED_PREFIX)) {
+        for (String line : readLines(getPrefix(REMOVED_NAME))) {
             if (line.startsWith(CHANGE_PREFIX)) {
                 String id = commits.remove(commits.size() - 1).id();
                 commits.add(
@@ -72,12 +89,28 @@ public record MoveRecords(Mirror mirror) {
                 commits.add(new RemovedCommit(line, null, List.of()));
             }
         }
+        if (!commits.isEmpty()) {
+            String ids = String.join("\n", Lists.transform(commits, RemovedCommit::id)) + "\n";
+            Set<String> returnedIds =
+                    Sets.difference(listPresentCommits(ids, "--no-walk"), listPresentCommits(ids, "^" + tip));
+            commits.removeIf(commit -> returnedIds.contains(commit.id()));
+        }
         return commits;
+    }
+
+    private Set<String> listPresentCommits(String ids, String argument) throws GitException {
+        return ImmutableSet.copyOf(CommitReader.splitIds(mirror.getGit()
+                .runWithInput(ids, "rev-list", "--ignore-missing", "--stdin", argument)
+                .output()));
     }
 
     /** Returns the commits that reached the mainline in a period of which a restore or a recovery has lost the requests. */
     public Set<String> readUnseenCommits() throws GitException {
-        return Set.copyOf(readLines(UNSEEN_PREFIX));
+        return Set.copyOf(readLines(getPrefix(UNSEEN_NAME)));
+    }
+
+    private String getPrefix(String name) {
+        return mirror.getRefs().getOwnRef(name);
     }
 
     private List<String> listCommits(String range) throws GitException {
@@ -110,6 +143,7 @@ public record MoveRecords(Mirror mirror) {
             String ref = prefix + commit;
             GitResult push = mirror.pushRefs(List.of(commit + ":" + ref), PUSH_TIMEOUT);
             if (push.exitStatus() == 0 || mirror.listRemoteRefs(prefix).contains(ref)) {
+                createLocalRefs(prefix, Set.of(commit));
                 return;
             }
             if (size == 1) {
@@ -131,16 +165,42 @@ public record MoveRecords(Mirror mirror) {
         return parents.get(0);
     }
 
-    private List<String> readLines(String prefix) throws GitException {
-        List<String> records = Pattern.compile("([0-9a-f]{40})\\t" + prefix + "\\1")
-                .matcher(mirror.listRemoteRefs(prefix))
+    /** Copies the remote's new records below {@code prefix} to the mirror. */
+    private Listing fetchRecords(String prefix) throws GitException {
+        Set<String> localRecords = parseRecords(
+                prefix,
+                mirror.getGit()
+                        .runCommand("for-each-ref", "--format=%(objectname)%09%(refname)", prefix)
+                        .output());
+        Set<String> remoteRecords = parseRecords(prefix, mirror.listRemoteRefs(prefix));
+        Set<String> newRecords = Sets.difference(remoteRecords, localRecords);
+        if (!newRecords.isEmpty()) {
+            mirror.fetchCommits(newRecords);
+            createLocalRefs(prefix, newRecords);
+        }
+        return new Listing(Sets.difference(localRecords, remoteRecords), Sets.union(remoteRecords, localRecords));
+    }
+
+    private static Set<String> parseRecords(String prefix, String refs) {
+        return Pattern.compile("([0-9a-f]{40})\\t" + Pattern.quote(prefix) + "\\1")
+                .matcher(refs)
                 .results()
                 .map(match -> match.group(1))
-                .toList();
+                .collect(ImmutableSet.toImmutableSet());
+    }
+
+    /** After a failure, as in a concurrent update, the next {@link #fetchRecords} repeats it. */
+    private void createLocalRefs(String prefix, Set<String> records) throws GitException {
+        StringBuilder updates = new StringBuilder();
+        records.forEach(id -> updates.append("update " + prefix + id + " " + id + "\n"));
+        mirror.getGit().runUnchecked(updates.toString(), List.of("update-ref", "--stdin"));
+    }
+
+    private List<String> readLines(String prefix) throws GitException {
+        Set<String> records = fetchRecords(prefix).records();
         if (records.isEmpty()) {
             return List.of();
         }
-        mirror.fetchCommits(records);
         return mirror.getGit()
                 .runWithInput(String.join("\n", records) + "\n", "log", "--format=%b", "--stdin")
                 .output()

@@ -3,7 +3,7 @@ package io.mergeq.git.landing;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ListMultimap;
 import io.mergeq.config.LandingConfig;
-import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.model.LandingIntent;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
@@ -11,7 +11,10 @@ import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Finds out whether the remote declined a landing for its commits, or declines every update of the branch. Only a probe that it
@@ -70,6 +73,37 @@ public final class HookCheck {
     }
 
     /**
+     * Bisects the commits of {@code intent}, which the remote declines, and returns the index of the first that it declines. Returns
+     * nothing if probes do not show one, or if the remote accepts that member's commit on the base alone.
+     *
+     * @param separateCommits returns the commit of the member with an index on the base alone, if it has one
+     */
+    public OptionalInt findDeclinedIndex(
+            LandingIntent intent, String branchRef, IntFunction<List<String>> separateCommits) throws GitException {
+        PushRefusal refusal = runHooks(intent.getTipCommit(), branchRef);
+        int acceptedCount = 0;
+        int declinedIndex = intent.members().size() - 1;
+        while (acceptedCount < declinedIndex) {
+            int index = (acceptedCount + declinedIndex) / 2;
+            if (isAccepted(runHooks(intent.members().get(index).commit(), branchRef), refusal)) {
+                acceptedCount = index + 1;
+            } else {
+                declinedIndex = index;
+            }
+        }
+        // The first commit has no predecessor whose acceptance shows that probes reach the step that fails.
+        List<String> probes = declinedIndex == 0
+                ? Stream.concat(
+                                Stream.of(writeProbe(intent.baseCommit(), intent.commitTimeS())),
+                                separateCommits.apply(1).stream())
+                        .toList()
+                : separateCommits.apply(declinedIndex);
+        return findAcceptedProbe(probes, branchRef, refusal).isPresent() == (declinedIndex == 0)
+                ? OptionalInt.of(declinedIndex)
+                : OptionalInt.empty();
+    }
+
+    /**
      * A hook may decline the first probe for its path or content, so this tries files like those that it has accepted. It may also skip
      * some types of file, so it must accept each type that the landing has.
      */
@@ -125,7 +159,8 @@ public final class HookCheck {
                         commit + ":" + branchRef,
                         commit + ":" + CONFLICTING_REF,
                         commit + ":" + CONFLICTING_REF + "/conflict"),
-                GitIntentRemote.PUSH_TIMEOUT);
+                GitIntentRemote.PUSH_TIMEOUT,
+                List.of(CONFLICTING_REF, commit));
         return PushRefusal.fromPush(push, branchRef);
     }
 

@@ -13,6 +13,8 @@ public record IntentOutcome(Kind kind, String message) {
         DECLINED,
         /** The push failed at a step that no probe reaches, so only the landing of other commits can show the cause. */
         INCONCLUSIVE,
+        /** The push timed out, a disk was full, or a read was outdated. That is no evidence against the commits. */
+        RESOURCE_ERROR,
         /** The push failed for a cause that is not known to lie in the commits. */
         REMOTE_ERROR
     }

@@ -1,7 +1,7 @@
 package io.mergeq.git.landing;
 
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import java.util.List;
@@ -31,7 +31,10 @@ public final class IntentPusher {
      */
     public IntentOutcome finishIntent(LandingIntent intent, List<Submission> changes) throws GitException {
         RemoteRefs refs = readRefs();
-        if (!refs.fence().equals(intent.expectedFence()) || !refs.tip().equals(intent.baseCommit())) {
+        // The push compares the tip and the fence too, but only a listing shows a switch of the default branch.
+        if (!refs.fence().equals(intent.expectedFence())
+                || !refs.tip().equals(intent.baseCommit())
+                || (!intent.branchRef().isEmpty() && !intent.branchRef().equals(refs.branchRef()))) {
             return abandonIntent(intent, "the remote changed");
         }
         try {
@@ -65,7 +68,14 @@ public final class IntentPusher {
     private IntentOutcome fenceIntent(LandingIntent intent, RemoteRefs refs, IntentOutcome abandonment)
             throws GitException {
         if (!refs.fence().equals(intent.expectedFence())) {
-            return remote.isLandingFence(intent, refs.fence()) ? LANDED : abandonment;
+            if (remote.isLandingFence(intent, refs.fence())) {
+                return LANDED;
+            }
+            if (remote.isFenceOutdated(refs)) {
+                throw new GitException(
+                        "a read of the remote returned outdated refs, so the outcome of a landing is unknown");
+            }
+            return abandonment;
         }
         remote.pushAbandonment(intent);
         return abandonment;

@@ -1,7 +1,7 @@
 package io.mergeq.git.landing;
 
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.GitException;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +15,15 @@ public interface IntentRemote {
     }
 
     RemoteRefs readRefs() throws GitException;
+
+    /** Reads the value {@code commit} of the fence, which may be empty. */
+    Fence readFence(String commit) throws GitException;
+
+    /** Returns whether a push finds another fence than that of {@code refs}, which a replica that lags may have sent. It updates no ref, and throws if that push fails. */
+    boolean isFenceOutdated(RemoteRefs refs) throws GitException;
+
+    /** Like {@link #isFenceOutdated}, for the mainline. */
+    boolean isTipOutdated(RemoteRefs refs) throws GitException;
 
     /** Creates the commits of {@code intent} if they are missing, and returns whether they exist. */
     boolean reproduceCommits(LandingIntent intent, List<Submission> changes) throws GitException;

@@ -1,11 +1,13 @@
 package io.mergeq.git.landing;
 
+import io.mergeq.config.CiConfig;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.Values;
 import io.mergeq.config.YamlSection;
-import io.mergeq.core.ledger.RequiredJob;
+import io.mergeq.core.model.RequiredJob;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Reads the required jobs of commits. Not thread-safe. */
 public final class JobFile {
@@ -23,9 +26,11 @@ public final class JobFile {
     private static final String FORMAT = "mergeq-jobs/1";
     private static final int MAX_FILE_BYTES = 64 << 10;
     private static final int MAX_JOB_COUNT = 32;
+    private static final String CI_JOB_NAME = "ci";
 
     private final Git git;
     private final JobTargets targets;
+    private final Optional<CiConfig> ci;
 
     /** The declared jobs of the latest tip and of the commits on it that keep the file, so that a landing need not read it. */
     private final Map<String, List<RequiredJob>> jobsByCommit = new HashMap<>();
@@ -33,8 +38,9 @@ public final class JobFile {
     private String latestTip = "";
     private List<RequiredJob> latestJobs = List.of();
 
-    public JobFile(Git git, JobTargets targets) {
+    public JobFile(Git git, JobTargets targets, Optional<CiConfig> ci) {
         this.git = git;
+        this.ci = ci;
         this.targets = targets;
     }
 
@@ -52,24 +58,54 @@ public final class JobFile {
                     } else if (names.size() > MAX_JOB_COUNT) {
                         throw file.createFieldError("jobs", "must have at most " + MAX_JOB_COUNT + " elements");
                     }
-                    return new RequiredJob(
-                            name,
-                            job.requireValue("command", Values::parseScript),
-                            readSet(job, "labels", Values::parseName),
-                            readSet(job, "targets", pattern -> parsePattern(pattern, isKnownPattern)));
+                    return readJob(name, job, isKnownPattern);
                 }));
     }
 
-    /** Returns no jobs if the mainline's {@code tip} lacks the file, and throws a {@link ConfigException} if the file is invalid. */
+    private static RequiredJob readJob(String name, YamlSection job, Predicate<String> isKnownPattern) {
+        Optional<String> command = job.findValue("command", Values::parseScript);
+        List<String> checks = readSet(job, "checks", CiConfig::parseCheck);
+        List<String> labels = readSet(job, "labels", Values::parseName);
+        if (command.isEmpty() && checks.isEmpty()) {
+            throw job.createFieldError("command", "is required, unless checks lists checks of the team's CI");
+        } else if (!checks.isEmpty() && (command.isPresent() || !labels.isEmpty())) {
+            throw job.createFieldError(
+                    "checks", "must not be set together with command or labels, which are for workers");
+        }
+        return new RequiredJob(
+                name,
+                command.orElse(""),
+                labels,
+                readSet(job, "targets", pattern -> parsePattern(pattern, isKnownPattern)),
+                checks);
+    }
+
+    /** Returns the jobs that the mainline's {@code tip} and the CI's settings require, and throws a {@link ConfigException} if the file is invalid. */
     public List<RequiredJob> readJobs(String tip) throws GitException {
         if (!tip.equals(latestTip)) {
-            latestJobs = targets.widenJobs(tip, readDeclaredJobs(tip));
+            latestJobs = addConfiguredChecks(targets.widenJobs(tip, readDeclaredJobs(tip)));
             latestTip = tip;
         }
         return latestJobs;
     }
 
-    /** Like {@link #readJobs}, without comparing the jobs with the target graph. */
+    /** The configured checks that no declared job names form one more job, for all targets. */
+    private List<RequiredJob> addConfiguredChecks(List<RequiredJob> declaredJobs) {
+        List<String> checks = new ArrayList<>(ci.map(CiConfig::checks).orElse(List.of()));
+        declaredJobs.forEach(job -> checks.removeAll(job.checks()));
+        if (checks.isEmpty()) {
+            return declaredJobs;
+        }
+        String name = Stream.iterate(CI_JOB_NAME, taken -> "team-" + taken)
+                .filter(candidate ->
+                        declaredJobs.stream().noneMatch(job -> job.name().equals(candidate)))
+                .findFirst()
+                .orElseThrow();
+        return Stream.concat(declaredJobs.stream(), Stream.of(new RequiredJob(name, "", List.of(), List.of(), checks)))
+                .toList();
+    }
+
+    /** Returns the jobs in the file of {@code tip}, without comparing them with the target graph. */
     public List<RequiredJob> readDeclaredJobs(String tip) throws GitException {
         List<RequiredJob> jobs = jobsByCommit.get(tip);
         if (jobs == null) {
@@ -80,10 +116,14 @@ public final class JobFile {
         return jobs;
     }
 
-    /** Throws a {@link ConfigException} if the file of {@code commit} is invalid, or names a target that {@code commit} lacks. */
+    /** Throws a {@link ConfigException} if the file of {@code commit} is invalid, names a target that {@code commit} lacks, or needs a CI that the queue lacks. */
     public void validateJobs(String commit) throws GitException {
-        Optional<Predicate<String>> isKnownPattern =
-                targets.loadPatternTest(commit, loadJobs(git, commit, pattern -> true));
+        List<RequiredJob> jobs = loadJobs(git, commit, pattern -> true);
+        if (ci.isEmpty() && jobs.stream().anyMatch(RequiredJob::runsOnTeamCi)) {
+            throw new ConfigException(PATH + ": a job has checks, but the queue has no CI; an administrator names one"
+                    + " with the --ci options of mergeq connect");
+        }
+        Optional<Predicate<String>> isKnownPattern = targets.loadPatternTest(commit, jobs);
         if (isKnownPattern.isPresent()) {
             loadJobs(git, commit, isKnownPattern.get());
         }

@@ -1,6 +1,6 @@
 package io.mergeq.git.landing;
 
-import io.mergeq.core.ledger.RequiredJob;
+import io.mergeq.core.model.RequiredJob;
 import io.mergeq.git.GitException;
 import io.mergeq.git.targets.TargetAnalyzer;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ public final class JobTargets {
             widenedJobs.add(
                     unknownPattern.isEmpty()
                             ? job
-                            : new RequiredJob(job.name(), job.command(), job.labels(), List.of()));
+                            : new RequiredJob(job.name(), job.command(), job.labels(), List.of(), job.checks()));
         }
         problem = problems.stream().findFirst();
         return widenedJobs;

@@ -2,10 +2,10 @@ package io.mergeq.git.landing;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.CommitOptions;
@@ -51,7 +51,8 @@ record LandingCommits(Mirror mirror, LandedCommits.ChangeLookup history, CommitO
                         branch.change(),
                         branch.analysis().ownCommits(),
                         List.of(),
-                        index == 0 ? tip : result.commits().get(index - 1));
+                        index == 0 ? tip : result.commits().get(index - 1),
+                        result.commits().get(index));
                 if (problem.isPresent()) {
                     return result.truncateCommits(tip, index, new ApplyResult.Failure(branch.getId(), problem.get()));
                 }
@@ -87,18 +88,48 @@ record LandingCommits(Mirror mirror, LandedCommits.ChangeLookup history, CommitO
         }
         Set<ChangeId> invalidIds = new HashSet<>();
         for (AcceptedBranch change : changes) {
-            List<String> pendingCommits = Stream.iterate(
-                            undecidedById.get(change.spec().parent()),
-                            Objects::nonNull,
-                            ancestor -> undecidedById.get(ancestor.spec().parent()))
-                    .flatMap(ancestor -> ancestor.analysis().ownCommits().stream())
-                    .toList();
-            if (check.findProblem(change.change(), change.analysis().ownCommits(), pendingCommits, tip)
+            List<String> pendingCommits = listPendingCommits(change, undecidedById);
+            if (check.findProblem(change.change(), change.analysis().ownCommits(), pendingCommits, tip, null)
                     .isPresent()) {
                 invalidIds.add(change.getId());
             }
         }
         return invalidIds;
+    }
+
+    /** Returns the new forms of those of {@code containers} whose diff is wrong now that a part of it has landed on {@code tip}. */
+    List<AcceptedBranch> rebaseChanges(String tip, List<AcceptedBranch> containers, List<AcceptedBranch> undecided)
+            throws GitException {
+        Map<ChangeId, AcceptedBranch> undecidedById = Maps.uniqueIndex(undecided, AcceptedBranch::getId);
+        List<AcceptedBranch> rebased = new ArrayList<>();
+        for (AcceptedBranch container : containers) {
+            if (!mirror.tryFetchCommits(List.of(container.change().commit()))) {
+                continue;
+            }
+            try {
+                createCheck(tip, List.of(container), undecided, tip)
+                        .findRemainder(
+                                container.change(),
+                                container.analysis().ownCommits(),
+                                listPendingCommits(container, undecidedById),
+                                tip)
+                        .ifPresent(remainder ->
+                                rebased.add(container.withOwnDiff(remainder.change(), remainder.ownCommits())));
+            } catch (UnclearContentException e) {
+                // The check before its own landing reports that.
+            }
+        }
+        return rebased;
+    }
+
+    /** Returns the own commits of the stack ancestors of {@code change} that are in {@code undecidedById}. */
+    private static List<String> listPendingCommits(AcceptedBranch change, Map<ChangeId, AcceptedBranch> undecidedById) {
+        return Stream.iterate(
+                        undecidedById.get(change.spec().parent()),
+                        Objects::nonNull,
+                        ancestor -> undecidedById.get(ancestor.spec().parent()))
+                .flatMap(ancestor -> ancestor.analysis().ownCommits().stream())
+                .toList();
     }
 
     private OwnDiffCheck createCheck(

@@ -7,16 +7,18 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.LandingIntent;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.SquashedMessage;
 import io.mergeq.git.TreeMerger;
 import io.mergeq.git.history.CommitReader;
 import io.mergeq.git.submission.AcceptedBranch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,12 +43,17 @@ record LandingRecognizer(Mirror mirror) {
         Map<String, List<String>> parentsById = new LinkedHashMap<>();
         Map<String, String> directCommitParents = new LinkedHashMap<>();
         Map<ChangeId, String> landings = new HashMap<>();
+        Set<String> mergedCommits = new HashSet<>();
         String ids =
                 mirror.getGit().runCommand("rev-list", "--topo-order", range).output();
         new CommitReader(mirror.getGit()).readCommits(CommitReader.splitIds(ids), List.of("%H", "%P", "%B"), row -> {
             List<String> parents = Splitter.on(' ').omitEmptyStrings().splitToList(row.get(1));
             parentsById.put(row.get(0), parents);
-            ChangeId id = SquashedMessage.findChangeId(row.get(2));
+            // The trailers of a commit that a landing has merged are a copy.
+            ChangeId id = mergedCommits.contains(row.get(0)) ? null : SquashedMessage.findChangeId(row.get(2));
+            if (id != null && parents.size() > 1) {
+                mergedCommits.addAll(SquashedMessage.findListedCommits(row.get(2)));
+            }
             if (id == null && parents.size() == 1) {
                 directCommitParents.put(row.get(0), parents.get(0));
             }
@@ -70,7 +77,9 @@ record LandingRecognizer(Mirror mirror) {
         for (AcceptedBranch change : changes) {
             String head = change.change().commit();
             String landing = landings.getOrDefault(change.getId(), mergesById.get(head));
-            if (landing != null) {
+            if (landing != null
+                    && (landings.containsKey(change.getId())
+                            || !discardsChange(landing, parentsById.getOrDefault(landing, List.of()), change))) {
                 // One merge can reach several changes of a stack.
                 membersByCommit
                         .computeIfAbsent(landings.getOrDefault(change.getId(), head), unused -> new ArrayList<>())
@@ -80,6 +89,19 @@ record LandingRecognizer(Mirror mirror) {
         return commits.stream()
                 .flatMap(commit -> membersByCommit.getOrDefault(commit, List.of()).stream())
                 .toList();
+    }
+
+    /** Returns whether {@code commit} merges the head of {@code branch} without any of its edits, as {@code git merge -s ours} does. */
+    private boolean discardsChange(String commit, List<String> parents, AcceptedBranch branch) throws GitException {
+        if (parents.size() < 2 || commit.equals(branch.change().commit())) {
+            return false;
+        }
+        String parent = parents.get(0);
+        TreeMerger.Merge merge = new TreeMerger(mirror).mergeChange(mirror.readTreeId(parent), parent, branch.change());
+        Set<String> paths = new HashSet<>(ModifiedPaths.listPaths(mirror.getGit(), parent, merge.tree()));
+        paths.addAll(merge.conflictingPaths());
+        return !paths.isEmpty()
+                && Collections.disjoint(paths, ModifiedPaths.listPaths(mirror.getGit(), parent, commit));
     }
 
     /** Adds to {@code landings} those {@code hostMerges} that follow the landing of their stack parent. Any other is a cherry-pick. */

@@ -3,11 +3,11 @@ package io.mergeq.git.landing;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.mergeq.config.Limits;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.CommitOptions;
@@ -57,6 +57,15 @@ public final class MainlineInspector {
     public Inspection inspectUpdate(
             String oldCommit, String commit, List<Submission> submissions, CommitOptions options) throws GitException {
         return new Inspection(oldCommit, commit, submissions, options);
+    }
+
+    /** See {@link LandingCommits#rebaseChanges}. */
+    public List<AcceptedBranch> rebaseChanges(
+            String tip, List<Submission> containers, List<Submission> undecided, CommitOptions options)
+            throws GitException {
+        return new LandingCommits(mirror, history, options)
+                .rebaseChanges(
+                        tip, AcceptedBranch.fromSubmissions(containers), AcceptedBranch.fromSubmissions(undecided));
     }
 
     /** See {@link LandingCommits#createCommits}. */
@@ -121,7 +130,8 @@ public final class MainlineInspector {
 
     /** {@code extendedTargets} have gained an input in {@code graph} that no submission found. */
     private boolean isCovered(
-            Submission change, String commit, Set<String> paths, MainlineGraph graph, Set<String> extendedTargets) {
+            Submission change, String commit, Set<String> paths, MainlineGraph graph, Set<String> extendedTargets)
+            throws GitException {
         if (change.spec().affectsAllTargets()
                 || paths.isEmpty()
                 || (GitChange.fromPayload(change.payload()).pathDigest().equals(ModifiedPaths.computeDigest(paths))

@@ -1,10 +1,10 @@
 package io.mergeq.git.landing;
 
 import com.google.common.collect.Lists;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;

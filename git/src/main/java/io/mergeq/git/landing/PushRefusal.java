@@ -2,6 +2,7 @@ package io.mergeq.git.landing;
 
 import com.google.common.base.Ascii;
 import io.mergeq.git.GitResult;
+import io.mergeq.git.ResourceErrors;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -12,7 +13,7 @@ import java.util.stream.Stream;
  * @param status git's summary and reason for the ref, or its error output if it has none
  * @param remoteLines what the remote and its hooks printed
  */
-record PushRefusal(String status, List<String> remoteLines) {
+public record PushRefusal(String status, List<String> remoteLines) {
     private static final int MAX_MESSAGE_LENGTH = 2_000;
     private static final String REMOTE_PREFIX = "remote: ";
 
@@ -31,8 +32,29 @@ record PushRefusal(String status, List<String> remoteLines) {
                 .orElseGet(() -> new PushRefusal(push.errorOutput().strip(), List.of()));
     }
 
+    /** Describes the failure of an atomic {@code push} by the ref that caused it, because git rejects all the others too. */
+    public static String describeAtomicPush(GitResult push) {
+        return push.output()
+                .lines()
+                .filter(line -> line.startsWith("!\t") && !line.contains("(atomic push fail"))
+                .map(line -> line.substring(line.indexOf(':') + 1, line.lastIndexOf('\t')))
+                .findFirst()
+                .map(ref -> ref + " " + fromPush(push, ref).formatMessage())
+                .orElseGet(() -> new PushRefusal(push.errorOutput().strip(), List.of()).formatMessage());
+    }
+
     boolean isRejectedByRemote() {
         return status.startsWith("[remote rejected]");
+    }
+
+    /**
+     * Returns whether the cause is a full disk, a timeout, or refs that a mirror which lags had not shown. A hook may use the
+     * words of a timeout for anything, so only the transport's count.
+     */
+    boolean isResourceError() {
+        return status.equals("[rejected] (stale info)")
+                || (!isRejectedByRemote() && ResourceErrors.namesTransportTimeout(status))
+                || listLines().stream().anyMatch(ResourceErrors::namesFullDisk);
     }
 
     boolean isDeclinedByHook() {

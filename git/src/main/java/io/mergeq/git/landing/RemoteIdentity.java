@@ -20,6 +20,11 @@ public final class RemoteIdentity {
         }
     }
 
+    /** Returns whether the history of {@code tip}, which the mirror has, contains {@code commit}. It fetches nothing. */
+    public static boolean reachesCommit(Mirror mirror, String tip, String commit) throws GitException {
+        return tip.equals(commit) || (mirror.containsCommits(List.of(commit)) && mirror.isAncestor(commit, tip));
+    }
+
     public static boolean sharesHistory(Mirror mirror, String recordedCommit, String tip) throws GitException {
         return mirror.containsCommits(List.of(recordedCommit))
                 && mirror.getGit()

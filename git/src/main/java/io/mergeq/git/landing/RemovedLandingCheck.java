@@ -2,8 +2,8 @@ package io.mergeq.git.landing;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
@@ -40,7 +40,7 @@ public final class RemovedLandingCheck {
     /** Returns {@code result}, the commits of {@code changes} on {@code tip}, up to the first such change. */
     public ApplyResult truncateCommits(String tip, List<Submission> changes, ApplyResult result) throws GitException {
         if (!hasReadRecords) {
-            for (RemovedCommit removed : new MoveRecords(mirror).readRemovedCommits()) {
+            for (RemovedCommit removed : new MoveRecords(mirror).readRemovedCommits(tip)) {
                 removedIds.add(removed.id());
                 removed.listedCommits().forEach(commit -> landingsByCommit.put(commit, removed));
             }

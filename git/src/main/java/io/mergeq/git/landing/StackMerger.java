@@ -1,7 +1,7 @@
 package io.mergeq.git.landing;
 
 import com.google.common.collect.Maps;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.TreeMerger;

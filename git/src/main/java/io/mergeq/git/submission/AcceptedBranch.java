@@ -5,15 +5,13 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Lists;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitChangeProto;
 import io.mergeq.git.PullRequestOrigin;
-import io.mergeq.git.TextPayloadCodec;
 import io.mergeq.git.targets.GraphEdit;
 import io.mergeq.git.targets.Target;
 import io.mergeq.git.targets.TargetImpact;
@@ -58,6 +56,18 @@ public record AcceptedBranch(ChangeSpec spec, GitChange change, Analysis analysi
         return impacts;
     }
 
+    public AcceptedBranch withOwnDiff(GitChange newChange, List<String> ownCommits) {
+        return new AcceptedBranch(
+                spec,
+                newChange,
+                new Analysis(
+                        ownCommits,
+                        analysis.pin(),
+                        analysis.allTargetsReason(),
+                        analysis.graphEdit(),
+                        analysis.pullRequest()));
+    }
+
     TargetImpact getImpact() {
         return new TargetImpact(spec.targets(), analysis.allTargetsReason(), analysis.graphEdit());
     }
@@ -66,8 +76,7 @@ public record AcceptedBranch(ChangeSpec spec, GitChange change, Analysis analysi
         return spec.id();
     }
 
-    /** Encodes this change in the form that every coordinator reads under {@code rulesVersion}. */
-    public Payload toPayload(int rulesVersion) {
+    public Payload toPayload() {
         GitChangeProto.Analysis.Builder builder = GitChangeProto.Analysis.newBuilder()
                 .addAllOwnCommits(analysis.ownCommits())
                 .setPin(Strings.nullToEmpty(analysis.pin()))
@@ -85,10 +94,7 @@ public record AcceptedBranch(ChangeSpec spec, GitChange change, Analysis analysi
         if (analysis.pullRequest() != null) {
             builder.setPullRequest(analysis.pullRequest().toProto());
         }
-        GitChangeProto.GitChange message = change.toProto().setAnalysis(builder).build();
-        return rulesVersion < RulesVersion.V2
-                ? TextPayloadCodec.encodeChange(message)
-                : GitChange.createPayload(message);
+        return GitChange.createPayload(change.toProto().setAnalysis(builder).build());
     }
 
     private static AcceptedBranch decodeSubmission(Submission submission) {

@@ -1,10 +1,10 @@
 package io.mergeq.git.submission;
 
 import com.google.common.collect.Iterables;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.PullRequestOrigin;
 import io.mergeq.git.TagVersion;
@@ -62,6 +62,9 @@ record AnalyzedBranch(
         TargetImpact impact = diff == null
                 ? TargetImpact.forAllTargets("it failed before target analysis", GraphEdit.NONE)
                 : diff.computeImpact(earlierChanges, maxTargetCount);
+        if (impact.targets().isEmpty()) {
+            impact = TargetImpact.forAllTargets("it modifies no file", impact.edit());
+        }
         String reason = impact.reason();
         if (reason == null
                 && stack.ancestors().stream()
@@ -80,7 +83,8 @@ record AnalyzedBranch(
                 truncateTitle(origin == null ? first.subject() : subject),
                 impact.targets(),
                 diff == null ? 0 : diff.getChangedLineCount(),
-                stack.findParentId());
+                stack.findParentId(),
+                request.priority());
         List<String> ownCommits =
                 stack.ownCommits().stream().map(FetchedBranch.Commit::id).toList();
         GitChange submitted = change.withTagVersion(tagVersion)

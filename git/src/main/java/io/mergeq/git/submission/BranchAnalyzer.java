@@ -1,12 +1,13 @@
 package io.mergeq.git.submission;
 
 import com.google.common.collect.Lists;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.CloneRefs;
+import io.mergeq.git.CommitOptions;
 import io.mergeq.git.CommitWriter;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
@@ -15,6 +16,7 @@ import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.TagVersion;
 import io.mergeq.git.TreeMerger;
+import io.mergeq.git.targets.AnalysisTicket;
 import io.mergeq.git.targets.DiffAnalysis;
 import io.mergeq.git.targets.TargetAnalyzer;
 import java.util.ArrayList;
@@ -32,45 +34,67 @@ final class BranchAnalyzer {
     private final CommitPins pins;
     private final CloneRefs cloneRefs;
 
-    BranchAnalyzer(Mirror mirror, SubmissionQueue queue, TargetAnalyzer targets) {
+    BranchAnalyzer(Mirror mirror, SubmissionQueue queue, TargetAnalyzer targets, CommitOptions options) {
         this.mirror = mirror;
         this.queue = queue;
-        this.applier = new ChangeApplier(mirror);
+        // A trial commit needs no signature.
+        this.applier = new ChangeApplier(mirror, new CommitOptions(options.mergesCommits(), options.committer(), null));
         this.targets = targets;
         this.pins = new CommitPins(mirror, queue);
         this.cloneRefs = mirror.getCloneRefs();
     }
 
     /**
-     * Analyzes the diff that the branch adds to the mainline and its ancestors.
+     * Analyzes the diff that the branch adds to the mainline and its ancestors. Returns nothing if {@code ticket} must wait.
      */
-    AnalyzedBranch analyzeBranch(
-            BranchRequest request, FetchedBranch branch, BranchStack stack, LandedChanges landed, long expiresAtMs)
+    Optional<AnalyzedBranch> tryAnalyzeBranch(
+            BranchRequest request,
+            FetchedBranch branch,
+            BranchStack stack,
+            LandedChanges landed,
+            long expiresAtMs,
+            AnalysisTicket ticket)
             throws GitException {
         GitChange change = landed.createChange(branch.name(), stack);
         GitTask<Optional<TagVersion>> tagVersion = GitTask.startTask(cloneRefs::readTagVersion);
         ApplyResult result = applyStack(request.id(), change, branch, stack, landed);
         if (result.failure() != null && hasRewriteConflict(stack)) {
             result = applyToOwnBase(request.id(), change);
+        } else {
+            // After a conflict, the usual remedy would drop those edits too.
+            landed.requireNoLostEdits(stack, result.tip());
         }
         ApplyResult.Failure failure = result.failure();
         if (failure != null) {
             String prefix = failure.change().equals(request.id())
                     ? ""
                     : "stack ancestor " + failure.change() + " does not apply to the mainline: ";
-            return AnalyzedBranch.forFailure(
-                    request, branch, stack, change, FailureReason.MERGE_CONFLICT, prefix + failure.message());
+            return Optional.of(AnalyzedBranch.forFailure(
+                    request,
+                    branch,
+                    stack,
+                    change,
+                    FailureReason.MERGE_CONFLICT,
+                    prefix + failure.message() + landed.describeRebase(stack)));
         }
         if (result.emptyChanges().contains(request.id())) {
             String message = stack.ownCommits().isEmpty()
                     ? describeEmptyBranch(stack, change, landed)
                     : ApplyResult.EMPTY_DIFF_MESSAGE;
-            return AnalyzedBranch.forFailure(request, branch, stack, change, FailureReason.EMPTY_DIFF, message);
+            return Optional.of(
+                    AnalyzedBranch.forFailure(request, branch, stack, change, FailureReason.EMPTY_DIFF, message));
         }
-        GitTask<String> pin =
-                request.pullRequest() == null ? GitTask.startTask(() -> pins.createPin(branch, expiresAtMs)) : null;
-        DiffAnalysis diff = targets.analyzeDiff(result.tip() + "^", result.tip());
-        return new AnalyzedBranch(
+        GitTask<String> pin = request.pullRequest() == null ? () -> pins.createPin(branch, expiresAtMs) : null;
+        // A pin could expire while the analysis waits for the target command.
+        if (pin != null && !targets.usesCommand()) {
+            pin = GitTask.startTask(pin);
+        }
+        DiffAnalysis diff =
+                targets.tryAnalyzeDiff(result.tip() + "^", result.tip(), ticket).orElse(null);
+        if (diff == null) {
+            return Optional.empty();
+        }
+        return Optional.of(new AnalyzedBranch(
                 request,
                 branch,
                 stack,
@@ -79,7 +103,7 @@ final class BranchAnalyzer {
                 pin == null ? null : pin.run(),
                 tagVersion.run().orElse(null),
                 listSeparableChanges(change, stack),
-                null);
+                null));
     }
 
     /** A container's diff starts before the contained change. It is exact after that change has landed only if both end with the same files. */
@@ -100,7 +124,7 @@ final class BranchAnalyzer {
         return ids;
     }
 
-    /** Returns whether {@link #analyzeBranch} would find no failure, without pinning the commit. */
+    /** Returns whether {@link #tryAnalyzeBranch} would find no failure, without pinning the commit. */
     boolean canMerge(ChangeId id, FetchedBranch branch, BranchStack stack, LandedChanges landed) throws GitException {
         ApplyResult result = applyStack(id, landed.createChange(branch.name(), stack), branch, stack, landed);
         return result.failure() == null && !result.emptyChanges().contains(id);

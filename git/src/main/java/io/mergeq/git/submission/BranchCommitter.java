@@ -1,13 +1,12 @@
 package io.mergeq.git.submission;
 
 import com.google.common.collect.Iterables;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.queue.BranchSubmission;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.SubmissionLog;
+import io.mergeq.core.model.BranchSubmission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.state.SubmissionLog;
 import io.mergeq.git.targets.GraphEdit;
 import java.util.List;
 import java.util.Objects;
@@ -36,11 +35,12 @@ final class BranchCommitter {
     }
 
     /** Returns empty if the branch must be analyzed again. */
-    Optional<SubmissionResult> commitChange(AnalyzedBranch analyzed, LandedChanges landed, long expiresAtMs) {
+    Optional<SubmissionResult> commitChange(
+            AnalyzedBranch analyzed, LandedChanges landed, long expiresAtMs, long admissionDelayMs) {
         try {
             for (int count = 0; count < MAX_COMMANDS_PER_ANALYSIS; count++) {
-                Optional<BranchSubmission> branch =
-                        pending.readQueue(view -> createSubmission(view, analyzed, landed, expiresAtMs));
+                Optional<BranchSubmission> branch = pending.readQueue(
+                        view -> createSubmission(view, analyzed, landed, expiresAtMs, admissionDelayMs));
                 if (branch.isEmpty()) {
                     break;
                 }
@@ -66,7 +66,11 @@ final class BranchCommitter {
 
     /** Returns empty after a direct push, or if the branch now relates differently to the accepted changes. */
     private Optional<BranchSubmission> createSubmission(
-            PendingBranches.View view, AnalyzedBranch analyzed, LandedChanges landed, long expiresAtMs) {
+            PendingBranches.View view,
+            AnalyzedBranch analyzed,
+            LandedChanges landed,
+            long expiresAtMs,
+            long admissionDelayMs) {
         SubmissionLog.Read state = view.getState();
         String mainline = Objects.requireNonNull(state.mainlineCommit());
         FetchedBranch branch = analyzed.branch();
@@ -75,11 +79,7 @@ final class BranchCommitter {
                 || !landed.advanceMainline(mainline)
                 || !analyzed.stack()
                         .isEquivalent(BranchStack.computeStack(
-                                branch,
-                                baseId,
-                                view.findRelatedChanges(branch, baseId),
-                                landed,
-                                state.rulesVersion()))) {
+                                branch, baseId, view.findRelatedChanges(branch, baseId), landed))) {
             return Optional.empty();
         }
         ChangeId previousId = analyzed.stack().findPreviousId();
@@ -90,14 +90,12 @@ final class BranchCommitter {
                 Iterables.filter(undecidedChanges, entry -> !entry.getKey().equals(previousId));
         AcceptedBranch change = analyzed.createChange(earlierChanges, maxTargetCount);
         GraphEdit edit = change.analysis().graphEdit();
-        boolean conflictsWithAll = state.rulesVersion() < RulesVersion.V2
-                || edit.unknown()
-                || !edit.newInputs().isEmpty();
+        boolean conflictsWithAll = edit.unknown() || !edit.newInputs().isEmpty();
         BranchRequest request = analyzed.request();
         return Optional.of(new BranchSubmission(
                 new Submission(
-                        change.spec(),
-                        change.toPayload(state.rulesVersion()),
+                        change.spec().withAdmissionDelay(admissionDelayMs),
+                        change.toPayload(),
                         request.submitter(),
                         request.computeDigest()),
                 state.nextSequence(),
@@ -105,7 +103,7 @@ final class BranchCommitter {
                 expiresAtMs,
                 previousId,
                 request.administrator(),
-                state.rulesVersion() >= RulesVersion.V3 ? analyzed.findFailure(earlierChanges) : analyzed.failure(),
+                analyzed.findFailure(earlierChanges),
                 conflictsWithAll
                         ? List.of()
                         : branch.listKeys().stream().map(String::hashCode).toList(),

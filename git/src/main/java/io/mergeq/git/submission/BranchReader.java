@@ -8,7 +8,6 @@ import io.mergeq.git.GitResult;
 import io.mergeq.git.OutputLimitException;
 import io.mergeq.git.SquashedMessage;
 import java.util.List;
-import java.util.Optional;
 
 /** Reads the commits of fetched branches. */
 final class BranchReader {
@@ -47,20 +46,6 @@ final class BranchReader {
                 commits.isEmpty() ? readCommits(tip, 1).get(0) : commits.get(commits.size() - 1),
                 mainline,
                 commits);
-    }
-
-    /** Finds a commit of {@code branch} that could pass for a commit that mergeq has landed. */
-    Optional<String> findReservedTrailer(FetchedBranch branch) throws GitException {
-        return git.runCommand(
-                        "rev-list",
-                        "-1",
-                        "-i",
-                        "-E",
-                        "--grep=" + SquashedMessage.RESERVED_TRAILER_REGEX,
-                        branch.mainlineCommit() + ".." + branch.tip().id())
-                .output()
-                .lines()
-                .findFirst();
     }
 
     private List<FetchedBranch.Commit> readCommits(String range, int maxCount) throws GitException {

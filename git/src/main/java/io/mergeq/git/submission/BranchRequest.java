@@ -1,7 +1,8 @@
 package io.mergeq.git.submission;
 
 import com.google.common.hash.Hashing;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Priority;
 import io.mergeq.git.PullRequestOrigin;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -20,25 +21,31 @@ public record BranchRequest(
         boolean administrator,
         @Nullable String expectedCommit,
         @Nullable PullRequestOrigin pullRequest,
-        @Nullable String commitMessage) {
+        @Nullable String commitMessage,
+        Priority priority) {
     public BranchRequest {
         ref = BranchFetcher.normalizeRef(ref);
     }
 
     public BranchRequest(ChangeId id, String ref, String submitter, boolean administrator) {
-        this(id, ref, submitter, administrator, null, null, null);
+        this(id, ref, submitter, administrator, null, null, null, Priority.NORMAL);
     }
 
     public BranchRequest withExpectedCommit(@Nullable String commit) {
-        return new BranchRequest(id, ref, submitter, administrator, commit, pullRequest, commitMessage);
+        return new BranchRequest(id, ref, submitter, administrator, commit, pullRequest, commitMessage, priority);
     }
 
     public BranchRequest withPullRequest(PullRequestOrigin origin, String commit) {
-        return new BranchRequest(id, ref, submitter, administrator, commit, origin, commitMessage);
+        return new BranchRequest(id, ref, submitter, administrator, commit, origin, commitMessage, priority);
     }
 
     public BranchRequest withCommitMessage(String message) {
-        return new BranchRequest(id, ref, submitter, administrator, expectedCommit, pullRequest, message);
+        return new BranchRequest(id, ref, submitter, administrator, expectedCommit, pullRequest, message, priority);
+    }
+
+    public BranchRequest withPriority(Priority newPriority) {
+        return new BranchRequest(
+                id, ref, submitter, administrator, expectedCommit, pullRequest, commitMessage, newPriority);
     }
 
     /** Returns the change whose branch the pull request targets. It is the stack parent even without a shared commit. */

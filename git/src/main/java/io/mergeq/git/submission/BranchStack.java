@@ -2,9 +2,8 @@ package io.mergeq.git.submission;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.queue.BranchSubmission;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BranchSubmission;
+import io.mergeq.core.model.ChangeId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -39,18 +38,13 @@ record BranchStack(
         List<ChangeId> containedChanges,
         List<AcceptedBranch> nestedChanges) {
     static BranchStack computeStack(
-            FetchedBranch branch,
-            @Nullable ChangeId baseId,
-            Collection<AcceptedBranch> pending,
-            LandedChanges landed,
-            int rulesVersion) {
+            FetchedBranch branch, @Nullable ChangeId baseId, Collection<AcceptedBranch> pending, LandedChanges landed) {
         List<ChangeId> containers = new ArrayList<>();
         while (true) {
             BranchStack stack = computeWithoutContainers(branch, baseId, pending, landed, List.copyOf(containers));
             AcceptedBranch owner = stack.tipOwner;
             // A second branch at the same commit would fail for the same cause as the first.
-            if (rulesVersion < RulesVersion.V4
-                    || owner == null
+            if (owner == null
                     || !stack.ownCommits.isEmpty()
                     || !stack.ancestors.contains(owner)
                     || owner.change().commit().equals(branch.tip().id())

@@ -1,17 +1,21 @@
 package io.mergeq.git.submission;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.SubmissionLog;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.state.SubmissionLog;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.GitException;
+import io.mergeq.git.GitTask;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.history.CommitReader;
 import io.mergeq.git.history.GraphBudget;
 import io.mergeq.git.history.UnclearContentException;
 import io.mergeq.git.landing.AtomicPushCheck;
+import io.mergeq.git.landing.RemoteIdentity;
+import io.mergeq.git.submission.SubmissionProgress.Checkpoint;
+import io.mergeq.git.targets.AnalysisPriority;
+import io.mergeq.git.targets.AnalysisTicket;
 import io.mergeq.git.targets.TargetAnalyzer;
 import java.io.IOException;
 import java.time.Clock;
@@ -19,8 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 
 /**
  * Turns branches into changes, on any coordinator. It is thread-safe, and blocks on git and on the queue.
@@ -30,7 +33,10 @@ public final class BranchSubmitter {
 
     private static final int MAX_MAINLINE_POLLS = 600;
     private static final Duration MAINLINE_POLL_INTERVAL = Duration.ofMillis(100);
-    private static final Duration MIN_PIN_LIFETIME = Duration.ofMinutes(10);
+    private static final Duration PIN_LIFETIME = Duration.ofMinutes(10);
+
+    /** All queues share one heap. */
+    private static final GraphBudget GRAPH_BUDGET = new GraphBudget(GraphBudget.MAX_SUBMITTED_COMMIT_COUNT);
 
     private final Mirror mirror;
     private final TargetAnalyzer targets;
@@ -42,14 +48,11 @@ public final class BranchSubmitter {
     private final AtomicPushCheck atomicPushes;
     private final CommitOptions commitOptions;
     private final int maxTargetCount;
-    private final long pinLifetimeMs;
     private final Clock clock;
 
     private final PendingBranches pending;
     private final BranchCommitter committer;
     private final RequestAnswers answers;
-
-    private final GraphBudget graphBudget = new GraphBudget(GraphBudget.MAX_SUBMITTED_COMMIT_COUNT);
 
     private volatile boolean mirrorCloned;
 
@@ -59,7 +62,6 @@ public final class BranchSubmitter {
             SubmissionQueue queue,
             CommitOptions commitOptions,
             int maxTargetCount,
-            Duration targetTimeout,
             Clock clock) {
         this.mirror = mirror;
         this.targets = targets;
@@ -69,14 +71,11 @@ public final class BranchSubmitter {
         this.fetcher = new BranchFetcher(mirror);
         this.answers = new RequestAnswers(queue, pending, fetcher);
         this.reader = new BranchReader(mirror.getGit());
-        this.analyzer = new BranchAnalyzer(mirror, queue, targets);
+        this.analyzer = new BranchAnalyzer(mirror, queue, targets, commitOptions);
         this.mainlineIds = new MainlineChangeIds(mirror.getGit(), CommitReader.DEFAULT_PAGE_SIZE);
         this.atomicPushes = new AtomicPushCheck(mirror);
         this.commitOptions = commitOptions;
         this.maxTargetCount = maxTargetCount;
-        // Each of two graphs may wait for the checkout and then run the target command.
-        this.pinLifetimeMs =
-                MIN_PIN_LIFETIME.plus(targetTimeout.multipliedBy(4)).toMillis();
         this.clock = clock;
     }
 
@@ -87,13 +86,20 @@ public final class BranchSubmitter {
     public void warmUpCaches(String mainlineCommit) throws IOException {
         mainlineIds.advanceTip(mainlineCommit);
         FetchedBranch branch = reader.readBranch("HEAD", new BranchFetcher.Tips(mainlineCommit, mainlineCommit));
-        LandedChanges landed =
-                new LandedChanges(mirror, queue, commitOptions, updateIndex(), branch, graphBudget.createReservation());
-        BranchStack stack = BranchStack.computeStack(branch, null, List.of(), landed, RulesVersion.LATEST);
+        LandedChanges landed = new LandedChanges(
+                mirror, queue, commitOptions, updateIndex(), branch, GRAPH_BUDGET.createReservation());
+        BranchStack stack = BranchStack.computeStack(branch, null, List.of(), landed);
         targets.analyzeDiff(mainlineCommit, mainlineCommit).computeImpact(Map.of(), maxTargetCount);
-        analyzer.analyzeBranch(new BranchRequest(ChangeId.MAINLINE, "HEAD", "", false), branch, stack, landed, 0)
+        analyzer.tryAnalyzeBranch(
+                        new BranchRequest(ChangeId.MAINLINE, "HEAD", "", false),
+                        branch,
+                        stack,
+                        landed,
+                        0,
+                        new AnalysisTicket(AnalysisPriority.LOW))
+                .orElseThrow()
                 .createChange(List.of(), maxTargetCount)
-                .toPayload(RulesVersion.V2);
+                .toPayload();
     }
 
     /**
@@ -102,7 +108,14 @@ public final class BranchSubmitter {
      * @throws IOException if the repository is unavailable; the request may be repeated
      */
     public SubmissionResult submitBranch(BranchRequest request) throws IOException, InvalidBranchException {
-        return submitBranch(request, new AtomicReference<>());
+        SubmissionProgress progress = new SubmissionProgress();
+        while (true) {
+            Optional<SubmissionResult> result = trySubmitBranch(request, progress, () -> 0);
+            if (result.isPresent()) {
+                return result.get();
+            }
+            GitTask.awaitResult(progress.getTicket().getReadiness());
+        }
     }
 
     /** Returns the commit that {@code ref} has on the remote now. */
@@ -110,31 +123,43 @@ public final class BranchSubmitter {
         return fetcher.findRemoteCommit(ref);
     }
 
-    /** Like {@link #submitBranch(BranchRequest)}. It sets {@code fetchedCommit} to the commit that it analyzes, if any. */
-    public SubmissionResult submitBranch(BranchRequest request, AtomicReference<@Nullable String> fetchedCommit)
+    /**
+     * Like {@link #submitBranch}, but returns nothing instead of waiting for the target command. It must then be called again once the
+     * ticket of {@code progress} is ready.
+     *
+     * @param admissionDelayMs supplies the {@link io.mergeq.core.model.ChangeSpec#admissionDelayMs} when the analysis has ended
+     */
+    public Optional<SubmissionResult> trySubmitBranch(
+            BranchRequest request, SubmissionProgress progress, LongSupplier admissionDelayMs)
             throws IOException, InvalidBranchException {
-        if (request.pullRequest() != null && updateIndex().rulesVersion() < RulesVersion.V2) {
-            throw new IOException("pull requests can be submitted once every coordinator is upgraded");
-        }
         for (int count = 0; count < MAX_ANALYSES; count++) {
+            Optional<Checkpoint> saved = progress.takeCheckpoint(request);
             SubmissionLog.Read state = awaitRecordedMainline();
             Optional<SubmissionResult> result = answers.findEarlierAnswer(request);
             if (result.isPresent()) {
-                return result.get();
+                return result;
             }
-            try (GraphBudget.Reservation reservation = graphBudget.createReservation()) {
-                result = analyzeAndCommit(request, state, fetchedCommit, reservation)
-                        .flatMap(answer -> answers.confirmAnswer(request, fetchedCommit.get(), answer, state));
+            Optional<Checkpoint> checkpoint = saved.isPresent() ? saved : fetchBranch(request, state, progress);
+            if (checkpoint.isEmpty()) {
+                continue;
+            }
+            try (GraphBudget.Reservation reservation = GRAPH_BUDGET.createReservation()) {
+                result = analyzeAndCommit(checkpoint.get(), progress, admissionDelayMs, reservation)
+                        .flatMap(answer -> answers.confirmAnswer(
+                                request, checkpoint.get().tips().branchCommit(), answer));
             } catch (UnclearContentException e) {
-                throw new InvalidBranchException(request.ref(), String.valueOf(e.getMessage()));
+                // Only a current fetch justifies a refusal.
+                if (saved.isEmpty()) {
+                    throw new InvalidBranchException(request.ref(), String.valueOf(e.getMessage()));
+                }
             }
-            if (result.isPresent()) {
-                return result.get();
+            if (result.isPresent() || progress.hasCheckpoint()) {
+                return result;
             }
         }
-        return new SubmissionResult.Rejected(new Rejection(
+        return Optional.of(new SubmissionResult.Rejected(new Rejection(
                 Rejection.Reason.STALE_ANALYSIS,
-                "the mainline or the queue changed during each of " + MAX_ANALYSES + " analyses"));
+                "the mainline or the queue changed during each of " + MAX_ANALYSES + " analyses")));
     }
 
     /** Applies the queue's latest edits to this coordinator's index, which frees them, and returns its state. */
@@ -156,13 +181,9 @@ public final class BranchSubmitter {
         return state;
     }
 
-    /** Returns empty if the analysis must be repeated. The fetch follows the read of {@code state}, so it is no older. */
-    private Optional<SubmissionResult> analyzeAndCommit(
-            BranchRequest request,
-            SubmissionLog.Read state,
-            AtomicReference<@Nullable String> fetchedCommit,
-            GraphBudget.Reservation reservation)
-            throws IOException {
+    /** Returns empty if the queue must be read again. The fetch follows the read of {@code state}, so it is no older. */
+    private Optional<Checkpoint> fetchBranch(
+            BranchRequest request, SubmissionLog.Read state, SubmissionProgress progress) throws IOException {
         String queueMainline = requireMainline(state);
         if (!mirrorCloned) {
             // Concurrent first submissions wait for one clone.
@@ -172,8 +193,27 @@ public final class BranchSubmitter {
         atomicPushes.requireSupport();
         Optional<ChangeId> previousId = pending.readQueue(view -> view.findChangeOfBranch(request.ref()));
         BranchFetcher.Tips tips = fetcher.fetchTips(request.ref());
-        fetchedCommit.set(tips.branchCommit());
-        FetchedBranch branch = reader.readBranch(request.ref(), tips);
+        progress.recordFetchedCommit(tips.branchCommit());
+        if (!RemoteIdentity.reachesCommit(mirror, tips.mainlineCommit(), queueMainline)) {
+            queue.recordMainline();
+            if (!queueMainline.equals(updateIndex().mainlineCommit())) {
+                return Optional.empty();
+            }
+            tips = replaceOutdatedMainline(tips, queueMainline);
+        }
+        return Optional.of(new Checkpoint(request, state, previousId, tips));
+    }
+
+    /** Returns empty if the analysis must be repeated, or if it has saved {@code checkpoint} in {@code progress} to wait. */
+    private Optional<SubmissionResult> analyzeAndCommit(
+            Checkpoint checkpoint,
+            SubmissionProgress progress,
+            LongSupplier admissionDelayMs,
+            GraphBudget.Reservation reservation)
+            throws IOException {
+        BranchRequest request = checkpoint.request();
+        SubmissionLog.Read state = checkpoint.state();
+        FetchedBranch branch = reader.readBranch(request.ref(), checkpoint.tips());
         if (request.expectedCommit() != null
                 && !request.expectedCommit().equals(branch.tip().id())) {
             return Optional.of(RequestAnswers.rejectContent("branch " + request.ref() + " is at "
@@ -184,16 +224,15 @@ public final class BranchSubmitter {
                 branch,
                 request.findBaseChangeId(),
                 pending.readQueue(view -> view.findRelatedChanges(branch, request.findBaseChangeId())),
-                landed,
-                state.rulesVersion());
+                landed);
         if (commitOptions.mergesCommits()) {
-            requireNoReservedTrailer(branch, stack, landed);
+            requireNoForgedTrailer(branch, stack, landed);
         }
         AcceptedBranch previous = stack.previous();
         if (previous != null && previous.change().commit().equals(branch.tip().id())) {
             return Optional.of(new SubmissionResult.Accepted(previous.getId()));
         }
-        if (previous != null && !previousId.equals(Optional.of(previous.getId()))) {
+        if (previous != null && !checkpoint.previousId().equals(Optional.of(previous.getId()))) {
             // That change was accepted during the fetch, so its commit may be the newer one.
             return Optional.empty();
         }
@@ -210,14 +249,32 @@ public final class BranchSubmitter {
                             + " is already on the mainline; submit branch " + request.ref() + " with a new id"));
         }
         // The queue's time does not advance while it is idle.
-        long expiresAtMs = Math.max(state.timeMs(), clock.millis()) + pinLifetimeMs;
-        AnalyzedBranch analyzed = analyzer.analyzeBranch(request, branch, stack, landed, expiresAtMs);
-        if (analyzed.change().computedBase().differsFromGit() && state.rulesVersion() < RulesVersion.V4) {
-            throw new InvalidBranchException(
-                    request.ref(),
-                    "has a base that earlier releases compute wrongly; rebase it, or submit it once every coordinator is upgraded");
+        long expiresAtMs = Math.max(state.timeMs(), clock.millis()) + PIN_LIFETIME.toMillis();
+        AnalyzedBranch analyzed = analyzer.tryAnalyzeBranch(
+                        request, branch, stack, landed, expiresAtMs, progress.getTicket())
+                .orElse(null);
+        if (analyzed == null) {
+            progress.saveCheckpoint(checkpoint);
+            return Optional.empty();
         }
-        return committer.commitChange(analyzed, landed, expiresAtMs);
+        // The analysis includes the lost commits, and a failure is final.
+        if (analyzed.failure() != null && queue.hasOpenRollback()) {
+            throw new IOException(
+                    "the remote has moved back, and branch " + request.ref()
+                            + " is empty or conflicts on the tip that it has lost; submit it again once 'mergeq status' shows no rollback");
+        }
+        return committer.commitChange(analyzed, landed, expiresAtMs, admissionDelayMs.getAsLong());
+    }
+
+    /** The queue has not followed the fetched mainline, so the remote has moved back or a replica that lags has answered. */
+    private BranchFetcher.Tips replaceOutdatedMainline(BranchFetcher.Tips tips, String queueMainline)
+            throws IOException {
+        if (!mirror.tryFetchCommits(List.of(queueMainline))
+                || !mirror.isAncestor(tips.mainlineCommit(), queueMainline)) {
+            throw new IOException("the remote's mainline is at " + tips.mainlineCommit()
+                    + ", which lacks the queue's tip " + queueMainline + "; see 'mergeq status'");
+        }
+        return new BranchFetcher.Tips(tips.branchCommit(), queueMainline);
     }
 
     /**
@@ -241,15 +298,13 @@ public final class BranchSubmitter {
         return landed;
     }
 
-    private void requireNoReservedTrailer(FetchedBranch branch, BranchStack stack, LandedChanges landed)
+    private void requireNoForgedTrailer(FetchedBranch branch, BranchStack stack, LandedChanges landed)
             throws GitException {
-        Optional<String> commit = reader.findReservedTrailer(branch);
-        if (commit.isPresent()) {
-            // This refuses a landing that a force-push removed, for which the next remedy is wrong.
+        Optional<UnclearContentException> refusal = new TrailerCheck(mirror, queue, mainlineIds).findRefusal(branch);
+        if (refusal.isPresent()) {
+            // This refuses a landing that a force-push removed, for which the other remedy is wrong.
             landed.createChange(branch.name(), stack);
-            throw new InvalidBranchException(
-                    branch.name(),
-                    "has a Mergeq- trailer in the message of commit " + commit.get() + "; remove that line");
+            throw refusal.get();
         }
     }
 

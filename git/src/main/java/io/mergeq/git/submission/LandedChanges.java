@@ -1,18 +1,21 @@
 package io.mergeq.git.submission;
 
 import com.google.common.collect.Lists;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.SubmissionLog;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.state.SubmissionLog;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.history.BaseCalculator;
+import io.mergeq.git.history.BranchRepair;
 import io.mergeq.git.history.CommitGraph;
 import io.mergeq.git.history.GraphBudget;
 import io.mergeq.git.history.LandedCommits;
+import io.mergeq.git.history.LostEditCheck;
 import io.mergeq.git.history.MoveRecords;
+import io.mergeq.git.history.UnclearContentException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -84,8 +87,7 @@ final class LandedChanges {
             }
             lostEvent
                     .map(event -> "landed in commit " + landing.id() + " as change " + landing.change()
-                            + ", and the queue has no record of " + event
-                            + "; to land reverted content again, cherry-pick it onto the mainline")
+                            + ", and the queue has no record of " + event)
                     .ifPresent(text -> entry.getValue().forEach(commit -> forgottenLandings.put(commit.id(), text)));
         }
     }
@@ -97,7 +99,12 @@ final class LandedChanges {
 
     /** Explains why the branch has no own commits, if it has reverted ones. */
     Optional<String> describeForgottenLanding() {
-        return Optional.ofNullable(forgottenLandings.get(commits.head()));
+        CommitGraph graph = landedCommits.getGraph();
+        BranchRepair repair = new BranchRepair(
+                mirror, graph, commits, commits.omitRemovedCommits(graph.selectCommits(List.of())), null);
+        return Optional.ofNullable(forgottenLandings.get(commits.head()))
+                .map(text ->
+                        text + "; to land reverted content again, run `" + repair.formatCopy() + "` on the branch");
     }
 
     /** Returns the changes on the fetched mainline since the branch left it. */
@@ -152,9 +159,11 @@ final class LandedChanges {
         CommitGraph graph = landedCommits.getGraph();
         CommitGraph.CommitSet ownCommits =
                 graph.selectCommits(Lists.transform(stack.ownCommits(), FetchedBranch.Commit::id));
+        BranchRepair repair = createRepair(stack);
         landedCommits.requireKnownLandings(
-                ownCommits, Set.copyOf(Lists.transform(stack.ancestors(), AcceptedBranch::getId)));
+                repair, ownCommits, Set.copyOf(Lists.transform(stack.ancestors(), AcceptedBranch::getId)));
         boolean isRemoved = removedLandings.checkRemovedCommits(
+                repair,
                 commits.landings().values().stream().reduce(ownCommits, CommitGraph.CommitSet::minus),
                 graph.getForkPoint(),
                 stack.previous() == null
@@ -163,12 +172,20 @@ final class LandedChanges {
         for (CommitGraph.Commit commit : ownCommits) {
             String landing = forgottenLandings.get(commit.id());
             if (landing != null) {
-                throw new InvalidBranchException(
-                        name, "contains the reverted commit " + commit.id() + ", which " + landing);
+                throw repair.createRefusal(
+                        "contains the reverted commit " + commit.id() + ", which " + landing,
+                        graph.selectCommits(forgottenLandings.keySet()));
             }
         }
-        landedCommits.requireNoReapplication(commits, ownCommits);
-        GitChange change = BaseCalculator.createChange(mirror, graph, name, commits, ownCommits);
+        landedCommits.requireNoReapplication(repair, ownCommits);
+        GitChange change;
+        try {
+            change = BaseCalculator.createChange(name, repair, ownCommits);
+        } catch (UnclearContentException e) {
+            // A merge that has kept reverted content looks wrong, and the remedy for that would drop the content.
+            LostEditCheck.requireNoLostEdits(landedCommits, repair, fetchedMainline, /* areMergesValid= */ false);
+            throw e;
+        }
         // Only the superseded change shows that these commits were on the mainline before a force-push.
         return change.withRemovedCommits(
                 graph.selectCommits(
@@ -180,6 +197,32 @@ final class LandedChanges {
                         .findTips()
                         .listIds(),
                 isRemoved);
+    }
+
+    /** Throws if {@code result}, the mainline with what {@code stack} lands, lacks a landed edit that the branch has. */
+    void requireNoLostEdits(BranchStack stack, String result) throws GitException {
+        LostEditCheck.requireNoLostEdits(landedCommits, createRepair(stack), result, /* areMergesValid= */ true);
+    }
+
+    /** Continues the message of a conflict. Its usual remedy, a plain rebase, would skip the reverted commits of {@code stack}. */
+    String describeRebase(BranchStack stack) {
+        BranchRepair repair = createRepair(stack);
+        return hasRevertedCommits() && !repair.commits().isEmpty()
+                ? "; to keep its reverted commits, run `" + repair.formatCopy() + "` on the branch"
+                : "";
+    }
+
+    private BranchRepair createRepair(BranchStack stack) {
+        CommitGraph graph = landedCommits.getGraph();
+        Stream<String> ids = Stream.concat(
+                stack.ownCommits().stream().map(FetchedBranch.Commit::id),
+                stack.ancestors().stream().flatMap(ancestor -> ancestor.analysis().ownCommits().stream()));
+        return new BranchRepair(
+                mirror,
+                graph,
+                commits,
+                graph.selectCommits(ids.toList()).intersect(commits.unlanded()),
+                stack.findParentId());
     }
 
     /**

@@ -1,19 +1,17 @@
 package io.mergeq.git.submission;
 
-import com.google.common.hash.BloomFilter;
-import com.google.common.hash.Funnels;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.SquashedMessage;
 import io.mergeq.git.history.CommitReader;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,16 +19,11 @@ import org.jspecify.annotations.Nullable;
  * queue has no record. Thread-safe; each call reads only the commits that the previous one did not reach.
  */
 final class MainlineChangeIds {
-    /** The filter takes 3.6 MB. With more ids, more submissions need a search of the history. */
-    private static final int EXPECTED_ID_COUNT = 2_000_000;
-
-    private static final double FALSE_POSITIVE_RATE = 0.001;
     private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(30);
 
     private final Git git;
     private final int pageSize;
-    private final BloomFilter<CharSequence> ids =
-            BloomFilter.create(Funnels.unencodedCharsFunnel(), EXPECTED_ID_COUNT, FALSE_POSITIVE_RATE);
+    private final GrowingBloomFilter ids = new GrowingBloomFilter();
     private @Nullable String previousTip;
 
     MainlineChangeIds(Git git, int pageSize) {
@@ -39,14 +32,23 @@ final class MainlineChangeIds {
     }
 
     boolean containsId(String tip, ChangeId id) throws GitException {
+        return findMessage(tip, id).isPresent();
+    }
+
+    /** Returns the message of the oldest commit with {@code id} that {@code tip} reaches. */
+    Optional<String> findMessage(String tip, ChangeId id) throws GitException {
         advanceTip(tip);
         if (!ids.mightContain(id.value())) {
-            return false;
+            return Optional.empty();
         }
-        Set<ChangeId> matches = new HashSet<>();
+        Map<ChangeId, String> messagesById = new HashMap<>();
         // The JVM's locale may not encode the id, so the pattern ends before the first other character.
-        readIds(id.value().replaceFirst("\\P{ASCII}.*", ""), List.of(tip), matches::add);
-        return matches.contains(id);
+        readIds(id.value().replaceFirst("\\P{ASCII}.*", ""), List.of(tip), (other, message) -> {
+            if (other.equals(id)) {
+                messagesById.put(id, message);
+            }
+        });
+        return Optional.ofNullable(messagesById.get(id));
     }
 
     /** Adds the ids up to the fetched mainline commit {@code tip}. */
@@ -55,13 +57,14 @@ final class MainlineChangeIds {
             // A repair of the mirror may have deleted previousTip.
             List<String> range =
                     previousTip == null ? List.of(tip) : List.of(tip, "--ignore-missing", "^" + previousTip);
-            readIds("", range, id -> ids.put(id.value()));
+            readIds("", range, (id, message) -> ids.addValue(id.value()));
             previousTip = tip;
         }
     }
 
-    /** Passes at least the ids in {@code range} that start with {@code idPrefix} to {@code consumer}. */
-    private void readIds(String idPrefix, List<String> range, Consumer<ChangeId> consumer) throws GitException {
+    /** Passes at least the ids in {@code range} that start with {@code idPrefix}, and their messages, to {@code consumer}. */
+    private void readIds(String idPrefix, List<String> range, BiConsumer<ChangeId, String> consumer)
+            throws GitException {
         List<String> arguments = new ArrayList<>(
                 List.of("rev-list", "--fixed-strings", "--grep=" + SquashedMessage.CHANGE_ID_PREFIX + idPrefix));
         arguments.addAll(range);
@@ -71,6 +74,6 @@ final class MainlineChangeIds {
                         CommitReader.splitIds(commits),
                         List.of("%B"),
                         row -> Optional.ofNullable(SquashedMessage.findChangeId(row.get(0)))
-                                .ifPresent(consumer));
+                                .ifPresent(id -> consumer.accept(id, row.get(0))));
     }
 }

@@ -1,8 +1,8 @@
 package io.mergeq.git.submission;
 
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.PullRequestOrigin;
@@ -57,7 +57,7 @@ public record MainlineMerge(
 
     /** Returns the change {@code id} with the diff of this merge, to be accepted after {@code earlierChanges}. */
     public Submission createSubmission(
-            ChangeId id, TargetAnalyzer analyzer, List<Submission> earlierChanges, int maxTargetCount, int rulesVersion)
+            ChangeId id, TargetAnalyzer analyzer, List<Submission> earlierChanges, int maxTargetCount)
             throws GitException {
         DiffAnalysis diff = analyzer.analyzeDiff(baseCommit, commit);
         TargetImpact impact = diff.computeImpact(
@@ -76,9 +76,6 @@ public record MainlineMerge(
         AcceptedBranch.Analysis analysis = new AcceptedBranch.Analysis(
                 List.of(commit), /* pin= */ null, impact.reason(), impact.edit(), pullRequest);
         return new Submission(
-                spec,
-                new AcceptedBranch(spec, change, analysis).toPayload(rulesVersion),
-                SUBMITTER,
-                baseCommit + ".." + commit);
+                spec, new AcceptedBranch(spec, change, analysis).toPayload(), SUBMITTER, baseCommit + ".." + commit);
     }
 }

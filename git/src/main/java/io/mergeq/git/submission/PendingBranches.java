@@ -2,9 +2,9 @@ package io.mergeq.git.submission;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.SubmissionLog;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.state.SubmissionLog;
 import io.mergeq.git.targets.TargetImpact;
 import java.util.Collection;
 import java.util.Collections;

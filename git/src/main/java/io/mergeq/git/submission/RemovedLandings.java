@@ -1,15 +1,16 @@
 package io.mergeq.git.submission;
 
 import com.google.common.collect.Lists;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.SubmissionLog;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.SubmissionLog;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.SquashedMessage;
+import io.mergeq.git.history.BranchRepair;
 import io.mergeq.git.history.CommitGraph.Commit;
 import io.mergeq.git.history.CommitGraph.CommitSet;
 import io.mergeq.git.history.MoveRecords;
@@ -38,23 +39,22 @@ record RemovedLandings(
      * @param forkPoint a mainline commit that precedes them
      * @param supersededCommits the own commits of the branch's pending change
      */
-    boolean checkRemovedCommits(CommitSet ownCommits, String forkPoint, List<String> supersededCommits)
+    boolean checkRemovedCommits(
+            BranchRepair repair, CommitSet ownCommits, String forkPoint, List<String> supersededCommits)
             throws GitException {
         Map<String, ChangeId> idsByCommit = new HashMap<>();
         Set<String> pushedCommits = new HashSet<>();
-        boolean isTipRemoved = false;
-        if (state.restored() || mayBeRewritten()) {
-            for (MoveRecords.RemovedCommit removed : new MoveRecords(mirror).readRemovedCommits()) {
-                pushedCommits.add(removed.id());
-                removed.listedCommits().forEach(id -> idsByCommit.put(id, removed.change()));
-            }
-            isTipRemoved = pushedCommits.contains(branch.tip().id());
-            supersededCommits.forEach(pushedCommits::remove);
-            if (isWithdrawnPush(ownCommits, pushedCommits)) {
-                pushedCommits.clear();
-            }
-            List<AcceptedBranch> changes =
-                    mayBeRewritten() && !ownCommits.isEmpty() ? findLandedChanges(ownCommits, forkPoint) : List.of();
+        for (MoveRecords.RemovedCommit removed : readRemovedCommits(ownCommits)) {
+            pushedCommits.add(removed.id());
+            removed.listedCommits().forEach(id -> idsByCommit.put(id, removed.change()));
+        }
+        boolean isTipRemoved = pushedCommits.contains(branch.tip().id());
+        supersededCommits.forEach(pushedCommits::remove);
+        if (isWithdrawnPush(ownCommits, pushedCommits)) {
+            pushedCommits.clear();
+        }
+        if (mayBeRewritten() && !ownCommits.isEmpty()) {
+            List<AcceptedBranch> changes = findLandedChanges(ownCommits, forkPoint);
             for (AcceptedBranch change : Lists.reverse(changes)) {
                 change.analysis().ownCommits().forEach(id -> idsByCommit.put(id, change.getId()));
             }
@@ -68,20 +68,36 @@ record RemovedLandings(
                         pushedCommits.remove(id);
                     });
         }
-        for (Commit commit : ownCommits) {
+        List<Commit> removedCommits = ownCommits.stream()
+                .filter(commit -> !commit.parents().isEmpty()
+                        && (isLanding(commit)
+                                || idsByCommit.get(commit.id()) != null
+                                || pushedCommits.contains(commit.id())))
+                .toList();
+        if (!removedCommits.isEmpty()) {
+            Commit commit = removedCommits.get(0);
             ChangeId id = isLanding(commit) ? commit.change() : idsByCommit.get(commit.id());
-            if ((id != null || pushedCommits.contains(commit.id()))
-                    && !commit.parents().isEmpty()) {
-                List<String> paths = ModifiedPaths.listPaths(
-                        mirror.getGit(), commit.parents().get(0), commit.id());
-                throw new InvalidBranchException(
-                        branch.name(),
-                        "contains commit " + commit.id() + (id == null ? "" : " of change " + id)
-                                + ", which a force-push removed from the mainline (" + ModifiedPaths.formatPaths(paths)
-                                + "); cherry-pick the commits that should land onto the mainline, and submit them");
-            }
+            List<String> paths =
+                    ModifiedPaths.listPaths(mirror.getGit(), commit.parents().get(0), commit.id());
+            throw repair.omitCommits(repair.graph().selectCommits(Lists.transform(removedCommits, Commit::id)))
+                    .createRefusal("contains commit " + commit.id() + (id == null ? "" : " of change " + id)
+                            + ", which a force-push removed from the mainline (" + ModifiedPaths.formatPaths(paths)
+                            + ")");
         }
         return isTipRemoved;
+    }
+
+    /** Returns the commits that force-pushes removed from the mainline, or from the repository's default branch. */
+    private List<MoveRecords.RemovedCommit> readRemovedCommits(CommitSet ownCommits) throws GitException {
+        List<MoveRecords.RemovedCommit> commits = new ArrayList<>();
+        if (state.restored() || mayBeRewritten()) {
+            commits.addAll(new MoveRecords(mirror).readRemovedCommits(branch.mainlineCommit()));
+        }
+        DefaultBranch defaultBranch = queue.findDefaultBranch().orElse(null);
+        if (defaultBranch != null) {
+            commits.addAll(defaultBranch.readRemovedCommits(mirror, branch, ownCommits));
+        }
+        return commits;
     }
 
     /** Returns whether the branch consists of removed commits of one author, who submits what was pushed by accident. */

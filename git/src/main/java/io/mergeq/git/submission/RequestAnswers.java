@@ -1,12 +1,10 @@
 package io.mergeq.git.submission;
 
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.SubmissionLog;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.Submission;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import java.util.Optional;
@@ -27,13 +25,11 @@ record RequestAnswers(SubmissionQueue queue, PendingBranches pending, BranchFetc
     }
 
     /** Stores or checks the {@code answer} of an analysis of {@code commit}. It returns empty if the request must start again. */
-    Optional<SubmissionResult> confirmAnswer(
-            BranchRequest request, @Nullable String commit, SubmissionResult answer, SubmissionLog.Read state) {
+    Optional<SubmissionResult> confirmAnswer(BranchRequest request, @Nullable String commit, SubmissionResult answer) {
         if (answer instanceof SubmissionResult.Accepted accepted
                 && !accepted.id().equals(request.id())) {
             // The reconciler derives the next id of a pull request from its changes, so those ids stay free.
             boolean isStored = request.pullRequest() != null
-                    || state.rulesVersion() < RulesVersion.V4
                     || queue.executeCommand(new Command.RecordAlias(request.id(), accepted.id()))
                             .isEmpty();
             return isStored ? Optional.of(answer) : Optional.empty();

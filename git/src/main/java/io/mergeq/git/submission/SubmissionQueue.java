@@ -2,10 +2,10 @@ package io.mergeq.git.submission;
 
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.SubmissionLog;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.state.SubmissionLog;
 import io.mergeq.git.GitException;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +40,12 @@ public interface SubmissionQueue {
 
     /** Returns the changes that are held because they conflict with a force-push. */
     Set<ChangeId> listRewriteConflicts();
+
+    /** Finds the queue of the repository's default branch, if that is another queue and has recorded its tip. */
+    Optional<DefaultBranch> findDefaultBranch();
+
+    /** Returns whether the remote has moved back, and the queue keeps its tip until an operator decides. */
+    boolean hasOpenRollback();
 
     Optional<Rejection> executeCommand(Command command);
 }

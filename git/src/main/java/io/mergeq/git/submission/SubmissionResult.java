@@ -1,7 +1,7 @@
 package io.mergeq.git.submission;
 
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 
 /** The answer to a {@link BranchRequest}. */
 public sealed interface SubmissionResult {

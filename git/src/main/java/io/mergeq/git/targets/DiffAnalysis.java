@@ -2,8 +2,8 @@ package io.mergeq.git.targets;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.git.ModifiedPaths;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -5,7 +5,9 @@ import com.google.common.cache.CacheBuilder;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.TreeEntry;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the graph from the repository's targets file, without a checkout. */
 final class FileGraphSource implements GraphSource {
@@ -24,10 +26,11 @@ final class FileGraphSource implements GraphSource {
     }
 
     @Override
-    public TargetGraph loadGraph(String commit) throws GitException {
+    public Optional<TargetGraph> tryLoadGraph(String commit, @Nullable String baseCommit, AnalysisTicket ticket)
+            throws GitException {
         String blob = git.runCommand("ls-tree", "--object-only", commit, "--", getName())
                 .getFirstLine();
-        return blob.isEmpty() ? TargetGraph.EMPTY : loadBlob(blob, commit);
+        return Optional.of(blob.isEmpty() ? TargetGraph.EMPTY : loadBlob(blob, commit));
     }
 
     /** Parses one file at a time, which bounds memory and lets concurrent submissions share the result. */

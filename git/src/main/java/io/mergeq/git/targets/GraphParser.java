@@ -11,7 +11,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.collect.Lists;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.YamlSection;
-import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.model.ChangeSpec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +23,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the targets file and the output of the target command, which have one format. */
 final class GraphParser {
@@ -35,6 +36,9 @@ final class GraphParser {
     /** Finds the syntax of a pattern, a list, a variable or a Windows path. Names of real files can contain it too. */
     private static final Pattern PATTERN_SYNTAX = Pattern.compile("[\\\\{\\[?,;|$]|^[!~^\\s]|\\s$");
 
+    private static final Pattern FOREIGN_PATTERN_SYNTAX =
+            Pattern.compile("[?\\[\\]{}\\\\]|^!|[^/]\\*\\*|\\*\\*[^/]|(^|/)\\.\\.(/|$)");
+
     /** Reads an absent or null field as an empty one, and refuses a null element. */
     private static final ObjectReader JSON_READER = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -46,9 +50,15 @@ final class GraphParser {
     private record JsonGraph(
             String format,
             List<JsonTarget> targets,
-            @JsonProperty("ignored_paths") List<String> ignoredPaths) {}
+            @JsonProperty("ignored_paths") List<String> ignoredPaths,
+            @JsonSetter(nulls = Nulls.SET) @Nullable JsonInputs inputs) {}
+
+    private record JsonInputs(List<String> contents, List<String> names) {}
 
     private record JsonTarget(String name, List<String> paths, List<String> dependencies) {}
+
+    /** {@code inputs} is null if the text names none. */
+    record Document(TargetGraph graph, @Nullable GraphInputs inputs) {}
 
     private GraphParser() {}
 
@@ -69,15 +79,20 @@ final class GraphParser {
      * @param pathExists whether the tree has a path; it is asked only about paths that resemble patterns
      */
     static TargetGraph parseGraph(String sourceName, String text, Predicate<String> pathExists) {
+        return parseDocument(sourceName, text, pathExists).graph();
+    }
+
+    /** Like {@link #parseGraph}, but also returns the inputs. */
+    static Document parseDocument(String sourceName, String text, Predicate<String> pathExists) {
         Function<String, String> pathParser = path -> requireLiteralPath(parsePath(path), pathExists);
-        return new TargetGraph(tryParseJson(text, pathParser).orElseGet(() -> parseYaml(sourceName, text, pathParser)));
+        return tryParseJson(text, pathParser).orElseGet(() -> parseYaml(sourceName, text, pathParser));
     }
 
     /**
      * Reads a valid graph in JSON, which is a subset of YAML that can be parsed several times faster. For any other
      * {@code text} it returns empty, and the YAML parser finds the line of an error.
      */
-    private static Optional<List<Target>> tryParseJson(String text, Function<String, String> pathParser) {
+    private static Optional<Document> tryParseJson(String text, Function<String, String> pathParser) {
         try {
             JsonGraph graph = text.startsWith("{") ? JSON_READER.readValue(text) : null;
             if (graph == null || !graph.format().equals(FORMAT)) {
@@ -94,11 +109,19 @@ final class GraphParser {
                     && names.size() == targets.size()
                     && countInputs(targets) <= MAX_INPUT_COUNT
                     && targets.stream().allMatch(target -> names.containsAll(target.dependencies()));
+            JsonInputs inputs = graph.inputs();
             return valid
-                    ? Optional.of(addIgnoredPaths(
-                            targets,
-                            Lists.transform(
-                                    graph.ignoredPaths(), pathParser.andThen(GraphParser::createIgnoredTarget)::apply)))
+                    ? Optional.of(new Document(
+                            addIgnoredPaths(
+                                    targets,
+                                    Lists.transform(
+                                            graph.ignoredPaths(),
+                                            pathParser.andThen(GraphParser::createIgnoredTarget)::apply)),
+                            inputs == null
+                                    ? null
+                                    : GraphInputs.fromPatterns(
+                                            Lists.transform(inputs.contents(), GraphParser::parsePattern),
+                                            Lists.transform(inputs.names(), GraphParser::parsePattern))))
                     : Optional.empty();
         } catch (JsonProcessingException | IllegalArgumentException e) {
             return Optional.empty();
@@ -109,7 +132,7 @@ final class GraphParser {
         return targets.stream().mapToLong(Target::countInputs).sum();
     }
 
-    private static List<Target> parseYaml(String sourceName, String text, Function<String, String> pathParser) {
+    private static Document parseYaml(String sourceName, String text, Function<String, String> pathParser) {
         return YamlSection.readText(sourceName, text, FORMAT, root -> {
             Map<String, YamlSection> sectionsByName = new HashMap<>();
             List<Target> targets =
@@ -126,8 +149,17 @@ final class GraphParser {
                     }
                 }
             }
-            return addIgnoredPaths(
-                    targets, root.findList("ignored_paths", pathParser.andThen(GraphParser::createIgnoredTarget)));
+            return new Document(
+                    addIgnoredPaths(
+                            targets,
+                            root.findList("ignored_paths", pathParser.andThen(GraphParser::createIgnoredTarget))),
+                    root.findSection(
+                                    "inputs",
+                                    section -> Optional.ofNullable(GraphInputs.fromPatterns(
+                                            section.findList("contents", GraphParser::parsePattern),
+                                            section.findList("names", GraphParser::parsePattern))))
+                            .flatMap(Function.identity())
+                            .orElse(null));
         });
     }
 
@@ -139,8 +171,9 @@ final class GraphParser {
         return new Target(parseName(IGNORED_PREFIX + path), List.of(path), List.of());
     }
 
-    private static List<Target> addIgnoredPaths(List<Target> targets, List<Target> ignoredTargets) {
-        return Stream.concat(targets.stream(), ignoredTargets.stream()).toList();
+    private static TargetGraph addIgnoredPaths(List<Target> targets, List<Target> ignoredTargets) {
+        return new TargetGraph(
+                Stream.concat(targets.stream(), ignoredTargets.stream()).toList());
     }
 
     private static Target readTarget(
@@ -170,6 +203,17 @@ final class GraphParser {
                     "'" + path + "' matches no file or directory; list each path literally, with '/' as the separator");
         }
         return path;
+    }
+
+    /** A pattern of another syntax would match nothing, and the command would be skipped wrongly. */
+    private static String parsePattern(String text) {
+        if (FOREIGN_PATTERN_SYNTAX.matcher(text).find()) {
+            throw new IllegalArgumentException(
+                    "must be a path in which only '*' and a whole name '**' are wildcards, without any of ?[]{}\\ or a leading '!', but was '"
+                            + text + "'");
+        }
+        // NUL is in no path.
+        return parsePath(text.replace('*', '\0')).replace('\0', '*');
     }
 
     private static String parsePath(String text) {

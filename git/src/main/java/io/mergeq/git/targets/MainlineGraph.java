@@ -1,6 +1,6 @@
 package io.mergeq.git.targets;
 
-import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.model.ChangeSpec;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;

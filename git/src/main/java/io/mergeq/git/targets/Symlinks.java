@@ -2,7 +2,7 @@ package io.mergeq.git.targets;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.model.ChangeSpec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -35,6 +35,13 @@ record Symlinks(NavigableMap<String, String> destinations) {
             }
         }
         return new TargetGraph(inputs);
+    }
+
+    /** Returns the files and directories that can be read through a link. */
+    Set<String> findLinkedPaths() {
+        Set<String> paths = new HashSet<>();
+        destinations.keySet().forEach(link -> paths.addAll(findReachablePaths(link)));
+        return paths;
     }
 
     /** Returns the links that resolving {@code link} follows, its destination, and the same for each link inside that. */

@@ -46,10 +46,20 @@ class CommitGraphTest {
     @Test
     void refusesBranchThatLeftTheMainlineTooLongAgo() throws IOException {
         createHistory(100, "text");
+        List<String> arguments = List.of(
+                "rebase", "--reapply-cherry-picks", resolveRevision("main").substring(0, 12));
 
         assertThatThrownBy(() -> readGraph(git, new GraphBudget(100).createReservation()))
                 .isInstanceOf(UnclearContentException.class)
-                .hasMessageContainingAll("more than 100 commits ago", "rebase");
+                .hasMessageContainingAll("more than 100 commits ago", "`git " + String.join(" ", arguments) + "`");
+        git.runCommand("worktree", "add", "checkout", "branch");
+        new Git(directory.resolve("checkout"))
+                .withVariable("GIT_COMMITTER_NAME", "Ada")
+                .withVariable("GIT_COMMITTER_EMAIL", "ada@example.test")
+                .runUnchecked("", arguments)
+                .requireSuccess();
+        assertThat(readGraph(git, new GraphBudget(100).createReservation()).getCommits())
+                .hasSize(2);
     }
 
     @Test

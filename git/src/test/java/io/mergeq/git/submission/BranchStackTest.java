@@ -3,12 +3,11 @@ package io.mergeq.git.submission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.PullRequestOrigin;
 import io.mergeq.git.history.CommitGraph;
 import io.mergeq.git.history.GraphBudget;
@@ -154,25 +153,6 @@ class BranchStackTest {
 
         assertThat(((Verdict.Failed) queue.getVerdict("child")).reason()).isEqualTo(FailureReason.PARENT_NOT_LANDED);
         assertThat(queue.getChange("child2").spec().parent()).isEqualTo(new ChangeId("parent2"));
-    }
-
-    @Test
-    void explainsHowToLandParentThatIsSubmittedAfterItsChildDuringUpgrade(@TempDir Path directory) throws IOException {
-        TestQueue oldQueue = new TestQueue(directory, RulesVersion.V3);
-        oldQueue.remote.createBranch("parent", Map.of("parent", "1"));
-        oldQueue.remote.createBranch("child", "parent", Map.of("child", "1"));
-        oldQueue.submitRef("c1", "child");
-        oldQueue.submitRef("p1", "parent");
-
-        assertThat(((Verdict.Failed) oldQueue.getVerdict("p1")).message())
-                .contains("part of pending change c1 (branch child), which was submitted first")
-                .endsWith("cancel c1, then submit parent before child, both with new ids");
-
-        oldQueue.executeCommand(new Command.CancelChange(new ChangeId("c1"), "mei", false));
-        oldQueue.submitRef("p2", "parent");
-        oldQueue.submitRef("c2", "child");
-        assertThat(oldQueue.landChange("p2")).containsExactly("parent");
-        assertThat(oldQueue.landChange("c2")).containsExactly("child");
     }
 
     @Test

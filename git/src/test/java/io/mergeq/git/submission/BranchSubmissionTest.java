@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.GitException;
 import io.mergeq.git.PullRequestOrigin;
 import io.mergeq.git.testing.MirrorDamage;
@@ -92,27 +90,6 @@ class BranchSubmissionTest {
         assertThat(remote.getRemoteGit().runCommand("log", "-1", "--format=%B").output())
                 .isEqualTo("Add a (#7)\n\nChange a\n\nMergeq-Submitter: mei\nMergeq-Commit: " + request.expectedCommit()
                         + "\nMergeq-Change-Id: a\n\n");
-    }
-
-    @Test
-    void storesTextPayloadUnderRulesVersion1(@TempDir Path directory) throws IOException {
-        TestQueue queue = new TestQueue(directory, RulesVersion.V1);
-        TestRemote remote = queue.remote;
-        AcceptedBranch branch = queue.submitNewBranch("a", "main", Map.of("a", "1"));
-
-        String expected = """
-                %1$s
-                %2$s
-                a
-                {"own_commits":["%1$s"],"pin":"%3$s","all_targets_reason":"the mainline has no .mergeq/targets.yaml",\
-                "graph_edit":{"edited_targets":[],"new_inputs":[],"unknown":false}}\
-                """.formatted(
-                        remote.resolveRevision("a"),
-                        remote.resolveRevision("main"),
-                        branch.analysis().pin());
-        assertThat(queue.readSubmissionLog(null).submissions().get(0).payload())
-                .isEqualTo(new Payload("git/1", expected, List.of()));
-        assertThat(queue.landChange("a")).containsExactly("a");
     }
 
     @Test
@@ -251,13 +228,13 @@ class BranchSubmissionTest {
         queue.landChange("landed");
         String commit = remote.createBranch("pending", Map.of("b", "1")).commit();
         queue.interleavedActions.add(() -> {
-            pins.deleteUnusedPins();
+            pins.deleteUnusedPins(pins.listPins());
             assertThat(queue.listPinnedCommits())
                     .as("the pin of a submission in progress")
                     .containsExactly(commit);
             queue.timeMs = Duration.ofHours(1).toMillis();
             queue.executeCommand(new Command.InitializeQueue(1));
-            pins.deleteUnusedPins();
+            pins.deleteUnusedPins(pins.listPins());
             assertThat(queue.listPinnedCommits()).as("the expired pin").isEmpty();
             return commit;
         });
@@ -265,7 +242,7 @@ class BranchSubmissionTest {
         queue.submitBranch("pending");
         queue.timeMs = Duration.ofDays(1).toMillis();
         queue.executeCommand(new Command.InitializeQueue(1));
-        pins.deleteUnusedPins();
+        pins.deleteUnusedPins(pins.listPins());
 
         assertThat(queue.listPinnedCommits())
                 .as("the replacement of the expired pin")

@@ -3,9 +3,9 @@ package io.mergeq.git.submission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.git.Git;
 import io.mergeq.git.SquashedMessage;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.mergeq.git.submission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

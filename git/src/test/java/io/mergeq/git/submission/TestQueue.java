@@ -6,21 +6,22 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import com.google.common.collect.Lists;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.InMemoryChangeHistory;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.SubmissionLog;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.SubmissionLog;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.CommitOptions;
@@ -30,7 +31,6 @@ import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -91,7 +91,6 @@ final class TestQueue implements SubmissionQueue {
                 this,
                 CommitOptions.DEFAULT,
                 1_000,
-                Duration.ZERO,
                 Clock.fixed(Instant.EPOCH, ZoneOffset.UTC));
     }
 
@@ -115,7 +114,8 @@ final class TestQueue implements SubmissionQueue {
     }
 
     synchronized AcceptedBranch getChange(String id) {
-        return AcceptedBranch.fromSubmission(Objects.requireNonNull(machine.findSubmission(new ChangeId(id))));
+        return AcceptedBranch.fromSubmission(
+                Objects.requireNonNull(machine.getSubmissions(QueueName.DEFAULT).findSubmission(new ChangeId(id))));
     }
 
     synchronized List<String> listDependencies(String id) {
@@ -162,6 +162,16 @@ final class TestQueue implements SubmissionQueue {
         return remote.getRemoteGit()
                 .runCommand("diff-tree", "-r", "-z", "--name-only", "main^", "main")
                 .splitFields();
+    }
+
+    @Override
+    public Optional<DefaultBranch> findDefaultBranch() {
+        return Optional.empty();
+    }
+
+    @Override
+    public boolean hasOpenRollback() {
+        return false;
     }
 
     @Override
@@ -219,7 +229,7 @@ final class TestQueue implements SubmissionQueue {
 
     @Override
     public synchronized SubmissionLog.Read readSubmissionLog(SubmissionLog.Entry knownEntry) {
-        return machine.readSubmissionLog(knownEntry);
+        return machine.getSubmissions(QueueName.DEFAULT).readSubmissionLog(knownEntry);
     }
 
     synchronized void restoreFromSnapshot() {

@@ -38,7 +38,6 @@ class BazelRecipeIT {
     @TempDir
     Path directory;
 
-    /** Its sandbox holds a Bazel server, so each test has one. */
     private TargetAnalyzer analyzer;
 
     private Mirror mirror;

@@ -2,7 +2,7 @@ package io.mergeq.git.targets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -339,7 +339,7 @@ class RecipesIT {
 
         assertBuildStatus("maven", "store", 0);
 
-        assertThat(outputDirectory.resolve("output")).content().endsWith("ran --batch-mode verify\n");
+        assertThat(outputDirectory.resolve("output")).content().endsWith("ran --batch-mode --fail-at-end verify\n");
         assertThat(outputDirectory.resolve("failed-targets")).doesNotExist();
     }
 

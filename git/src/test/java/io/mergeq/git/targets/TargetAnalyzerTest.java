@@ -194,7 +194,7 @@ class TargetAnalyzerTest {
         String entry = formatEntry("100644", "c", "app/b");
         analyzeEntries(createAnalyzer(command, Duration.ofMinutes(1)), entry);
         for (String file : List.of("index", "index.lock", "checkout/.mergeq/targets.yaml")) {
-            Files.write(directory.resolve("mirror-targets").resolve(file), new byte[GRAPH.length()]);
+            Files.write(directory.resolve("mirror-targets/0").resolve(file), new byte[GRAPH.length()]);
         }
 
         assertThat(analyzeEntries(createAnalyzer(command, Duration.ofMinutes(1)), entry)

@@ -71,6 +71,24 @@ class TargetCommandIsolationTest {
                 .endsWith("status 1: end");
     }
 
+    @Test
+    void cacheFollowsTheMainlineWhileEveryRunHasOnePath() throws Exception {
+        assertThat(analyzeScript("test ! -e ~/path").targets()).containsExactly("script");
+        String oldTip = mirror.fetchMainline();
+        String tip = remote.createBranch("landed", Map.of("graph.sh", "pwd >~/path; rm ~/landed"))
+                .commit();
+        mirror.fetchCommits(List.of(tip));
+        analyzer.analyzeDiff(oldTip, tip);
+        remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", tip);
+        mirror.fetchMainline();
+
+        analyzer.followMainline(tip).get();
+
+        assertThat(analyzeScript("test ! -e ~/landed && test \"$(cat ~/path)\" = \"$PWD\"")
+                        .targets())
+                .containsExactly("script");
+    }
+
     private TargetImpact analyzeScript(String script) throws IOException {
         String commit = remote.createBranch("branch-" + branchCount++, Map.of("graph.sh", script))
                 .commit();

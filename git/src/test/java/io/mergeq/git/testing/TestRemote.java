@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -104,8 +105,12 @@ public final class TestRemote {
     }
 
     /** Returns the change ids in the trailers of the mainline's commits, oldest first. */
-    public List<String> listLandedChangeIds() throws IOException {
-        return remote.runCommand("log", "--reverse", "--format=%(trailers:key=Mergeq-Change-Id,valueonly)", MAINLINE)
+    public List<String> listLandedChangeIds(String... logOptions) throws IOException {
+        List<String> arguments = new ArrayList<>(
+                List.of("log", "--reverse", "--format=%(trailers:key=Mergeq-Change-Id,valueonly)", MAINLINE));
+        arguments.addAll(List.of(logOptions));
+        return remote.runUnchecked("", arguments)
+                .requireSuccess()
                 .output()
                 .lines()
                 .filter(line -> !line.isEmpty())

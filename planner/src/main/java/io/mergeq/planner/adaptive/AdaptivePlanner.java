@@ -1,19 +1,22 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.QueueEventDispatcher;
+import io.mergeq.planner.SlotAllowance;
+import io.mergeq.planner.SlotDemand;
 import io.mergeq.planner.inference.OutcomeModel;
+import io.mergeq.planner.verdict.FailureAssessor;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * The default policy. The {@link OutcomeModel} gives probabilities, one {@link CandidateStream} per head yields builds
+ * The default policy while slots are plentiful. The {@link OutcomeModel} gives probabilities, one {@link CandidateStream} per head yields builds
  * best first, and the {@link ValueAllocator} spends the budget. Streams and heaps persist between rounds. A round
  * updates them for a bounded amount of work, and then funds from the beliefs that it has.
  */
@@ -23,6 +26,7 @@ public final class AdaptivePlanner implements Planner {
 
     private static final long MAX_WORK_PER_ROUND = 10 * WORK_PER_STEP;
 
+    private final FailureAssessor assessor;
     private final QueueTracker tracker;
     private final QueueEventDispatcher dispatcher;
     private long roundTimeMs;
@@ -30,13 +34,19 @@ public final class AdaptivePlanner implements Planner {
     private boolean isSlotAwaited;
 
     public AdaptivePlanner(QueueView queue, List<ChangeOutcome> recentOutcomes, PlannerParameters parameters) {
-        this.tracker = new QueueTracker(queue, recentOutcomes, parameters);
+        this(queue, new QueuePriors(recentOutcomes), parameters);
+    }
+
+    public AdaptivePlanner(QueueView queue, QueuePriors priors, PlannerParameters parameters) {
+        this.assessor = new FailureAssessor(queue);
+        this.tracker = new QueueTracker(queue, priors, assessor, parameters);
         this.dispatcher = new QueueEventDispatcher(tracker);
         this.roundTimeMs = queue.getTimeMs();
     }
 
     @Override
     public void observeTransition(Transition transition) {
+        assessor.observeTransition(transition);
         dispatcher.dispatchEvents(transition);
         tracker.completeTransition();
     }
@@ -49,6 +59,16 @@ public final class AdaptivePlanner implements Planner {
     @Override
     public void setSlotAwaited(boolean isSlotAwaited) {
         this.isSlotAwaited = isSlotAwaited;
+    }
+
+    @Override
+    public void setAllowance(SlotAllowance allowance) {
+        tracker.setAllowance(allowance);
+    }
+
+    @Override
+    public SlotDemand getDemand() {
+        return tracker.getEvaluator().getDemand();
     }
 
     @Override

@@ -103,6 +103,11 @@ final class BuildValuation {
                 / (1 - decidingProbability + parameters.minWasteShare());
     }
 
+    /** Returns the value of a build that cannot pass, and so only reveals whether the head lands. */
+    double getInformationValue(double conclusiveProbability) {
+        return getRevealedProbability(conclusiveProbability, 1) * informationRate;
+    }
+
     double getProbeValue(ProbeDesign probe) {
         double revealed = getRevealedProbability(
                 probe.conclusiveProbability(), parameters.probeConflictWeight() * probe.conflictCoverage());
@@ -126,6 +131,13 @@ final class BuildValuation {
     private double getNeedProbability(CandidatePath path) {
         if (path.failed) {
             return path.runningCount == 0 ? soundProbability : 0;
+        }
+        if (path.failingCount >= 2 && path.runningCount >= path.missingFailureCount) {
+            return path.runningCount == 0 ? soundProbability : 0;
+        }
+        if (path.runningCount < path.missingFailureCount) {
+            // Otherwise it is funded only once the dependencies are final, while the dependents wait.
+            return 1;
         }
         if (path.runningCount < path.missingPassCount) {
             return path.runningCount == 0

@@ -18,14 +18,26 @@ final class CandidatePath {
     /** The number of further passes after which the head lands if this path holds. */
     int missingPassCount;
 
-    /** Whether a finished build fails the head if this path holds, unless new evidence clears the head. */
+    /** Whether the finished builds fail the head if this path holds, unless new evidence clears the head. */
     boolean failed;
+
+    /** The number of further failed builds that the verdict of an unsound head needs if this path holds. */
+    int missingFailureCount;
 
     /** Whether a build of this path is on a worker that has stopped responding. */
     boolean interrupted;
 
+    /** The duration of a new build of this path, relative to one that skips no target. */
+    double durationRatio = 1;
+
     boolean hasSpeculativeBuild;
+
+    /** The running builds that may still pass. */
     int runningCount;
+
+    /** The running builds that have reported a failure. */
+    int failingCount;
+
     int failureCount;
     double earliestFinishMs = Double.POSITIVE_INFINITY;
 

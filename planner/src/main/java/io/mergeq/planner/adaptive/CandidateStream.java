@@ -1,13 +1,17 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.CancelReason;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.VerdictRules;
+import io.mergeq.planner.SlotAllowance;
+import io.mergeq.planner.verdict.FailureForecast;
+import io.mergeq.planner.verdict.Failures;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -45,7 +49,13 @@ final class CandidateStream {
     private final PathDistribution distribution;
     private final BuildValuation valuation;
     private final ValueCorrection correction;
-    private final @Nullable FailureScope scope;
+
+    /** Null unless the head is known to be unsound, so that only the evidence for its verdict is missing. */
+    private final @Nullable FailureForecast forecast;
+
+    private final SkippingForecast skipping;
+    private final VerdictBuilds verdictBuilds;
+
     private final List<Head> unlikelyDependencies = new ArrayList<>(0);
     private final List<CandidatePath> paths = new ArrayList<>(4);
 
@@ -65,7 +75,11 @@ final class CandidateStream {
         this.head = head;
         this.context = context;
         this.nowMs = nowMs;
-        this.scope = FailureScope.findScope(head, dependencies);
+        this.forecast = awaitsOnlyEvidence(head)
+                ? context.assessor().createForecast(head.change, head.belief.findFailingTest(), this::isLikelyToLand)
+                : null;
+        this.skipping = new SkippingForecast(head, context);
+        this.verdictBuilds = new VerdictBuilds(head, unlikelyDependencies);
         this.distribution = new PathDistribution(head, dependencies);
         this.valuation = new BuildValuation(head, dependencies, context.costs(), context.parameters(), nowMs);
         this.correction = new ValueCorrection(head, dependencies, context, nowMs);
@@ -114,7 +128,9 @@ final class CandidateStream {
         } else {
             BuildKind kind = path.hasSpeculativeBuild ? BuildKind.HEDGE : BuildKind.SPECULATIVE;
             command = new Command.FundBuild(head.id, kind, Head.getIds(path.excluded));
-            addPathBuild(path, kind, nowMs + head.durationMs);
+            addPathBuild(path, kind, nowMs + head.durationMs * path.durationRatio);
+            // Only one running build of a path skips targets.
+            path.durationRatio = 1;
         }
         selectBest();
         return command;
@@ -133,11 +149,20 @@ final class CandidateStream {
         return paths;
     }
 
+    /** A matching failure that cannot be proposed lacks a repetition, or a passed probe overrides it. */
+    private static boolean awaitsOnlyEvidence(Head head) {
+        return head.rejectable
+                && (VerdictRules.findMatchingFailures(head.change).isEmpty() || Failures.isProposable(head.change));
+    }
+
+    private boolean isLikelyToLand(PendingChange change) {
+        Head other = context.graph().findHead(change.getId());
+        return other == null || other.isLikelyToLand();
+    }
+
     private ProbeDesign designProbe(Head[] dependencies) {
         // A failed probe with many dependencies that names no target has too many explanations to be useful.
-        if (needsConfirmingFailure()
-                || context.queue().getRulesVersion() < RulesVersion.V2
-                || context.priors().areFailuresOpaque()) {
+        if (needsConfirmingFailure() || context.priors().areFailuresOpaque()) {
             return ProbeDesign.ALONE;
         }
         return ProbeDesign.of(head, dependencies, context.parameters());
@@ -162,7 +187,7 @@ final class CandidateStream {
         } else if (tracked.build.isEligibleForLanding() && (interrupted || record.state() == BuildState.FINISHED)) {
             CandidatePath path = getPath(tracked.getExcluded());
             path.missingPassCount -= record.result() == BuildResult.PASSED ? 1 : 0;
-            path.failureCount += record.result() == BuildResult.FAILED ? 1 : 0;
+            path.failureCount += record.result() == BuildResult.FAILED || tracked.hasFailedTests() ? 1 : 0;
             path.interrupted |= interrupted;
         }
     }
@@ -170,28 +195,49 @@ final class CandidateStream {
     private void addRunningBuild(TrackedBuild tracked) {
         Build build = tracked.build;
         double elapsedMs = (double) (nowMs - build.getSpec().fundedAtMs());
-        double remainingMs = Bounds.max(0.1 * head.durationMs, head.durationMs - elapsedMs);
+        double durationRatio = skipping.predictBuildRatio(build);
+        double durationMs = head.durationMs * durationRatio;
+        double remainingMs = Bounds.max(0.1 * durationMs, durationMs - elapsedMs);
         double value;
 
         ProbeDesign design = tracked.isProbe() ? head.probeDesign : null;
         if (design != null) {
             value = getProbeValue(design);
             addBuild(design.conclusiveProbability(), design.conflictCoverage(), nowMs + remainingMs);
+        } else if (tracked.hasFailedTests()) {
+            value = addFailingBuild(tracked, nowMs + remainingMs);
         } else {
             CandidatePath path = getPath(tracked.getExcluded());
-            value = getPathValue(path);
-
+            value = getPathValue(path) * path.durationRatio / durationRatio;
             addPathBuild(path, build.getKind(), nowMs + remainingMs);
         }
         // Preemption forfeits the elapsed time and saves only the remaining time.
         value *= Math.pow(1 + elapsedMs / remainingMs, context.parameters().progressExponent());
+        if (tracked.hasFailedTests()
+                && verdictBuilds.selectBuild(tracked, tracked.isProbe() ? null : getPath(tracked.getExcluded()))) {
+            value = Double.MAX_VALUE;
+        }
         runningBuilds.add(new ValuedBuild(build, value));
         double detectedShare =
-                SURVIVAL_EVIDENCE_SHARE * (1 - context.durations().getSurvivalRatio(elapsedMs));
+                SURVIVAL_EVIDENCE_SHARE * (1 - context.durations().getSurvivalRatio(elapsedMs / durationRatio));
         head.untestedRiskFactor = Bounds.min(head.untestedRiskFactor, 1 - detectedShare);
         if (design == null) {
             head.conflictRiskFactor = Bounds.min(head.conflictRiskFactor, 1 - detectedShare);
         }
+    }
+
+    /** Adds a running build that cannot pass, and returns the value of what the rest of it reveals about the head. */
+    private double addFailingBuild(TrackedBuild tracked, double finishMs) {
+        CandidatePath path = getPath(tracked.getExcluded());
+        double conclusiveProbability = 1 - head.maskingShare;
+        double value = context.parameters().continuationWeight()
+                * valuation.getInformationValue(conclusiveProbability)
+                * correction.getPathFactor(path);
+        path.failingCount++;
+        path.failureCount++;
+        path.hasSpeculativeBuild |= tracked.build.getKind() == BuildKind.SPECULATIVE;
+        addBuild(conclusiveProbability, 1, finishMs);
+        return value;
     }
 
     private void addPathBuild(CandidatePath path, BuildKind kind, double finishMs) {
@@ -220,7 +266,7 @@ final class CandidateStream {
             return Double.MAX_VALUE;
         }
         return applyReplacementFloor(
-                valuation.getPathValue(path) * correction.getPathFactor(path),
+                valuation.getPathValue(path) * correction.getPathFactor(path) / path.durationRatio,
                 path.interrupted && path.runningCount == 0);
     }
 
@@ -237,9 +283,10 @@ final class CandidateStream {
         if (!isReplacement) {
             return value;
         }
-        int capacity = ValueAllocator.getCapacity(context.queue().getLedger());
+        SlotAllowance allowance = context.getAllowance();
         return Bounds.max(
-                value, Math.nextUp(ValueAllocator.getPriceFloor(capacity, context.queue(), context.parameters())));
+                value,
+                Math.nextUp(ValueAllocator.getPriceFloor(allowance.getPoolSize(), allowance, context.parameters())));
     }
 
     private boolean isCovered(CandidatePath path) {
@@ -258,7 +305,15 @@ final class CandidateStream {
         }
         CandidatePath path = valuation.createPath(excluded, unlikelyDependencies, key, distribution.getScore(excluded));
         path.missingPassCount = head.change.getRequiredPassCount();
-        path.failed = scope != null && scope.isDecided(excluded);
+        if (forecast != null) {
+            int ownCount = (int) head.builds.stream()
+                    .filter(tracked -> tracked.isFailingOn(excluded))
+                    .count();
+            int missingCount = forecast.countMissingFailures(Head.getChanges(excluded), head.expectsRepetition());
+            path.missingFailureCount = Math.max(0, missingCount - ownCount);
+            path.failed = path.missingFailureCount == 0;
+        }
+        path.durationRatio = skipping.predictPathRatio(excluded);
         paths.add(path);
         return path;
     }
@@ -275,7 +330,7 @@ final class CandidateStream {
             if (path.valueBound <= bestValue) {
                 continue;
             }
-            double value = path.runningCount <= maxHedgeCount ? getPathValue(path) : 0;
+            double value = path.runningCount + path.failingCount <= maxHedgeCount ? getPathValue(path) : 0;
             path.valueBound = value;
             if (value > bestValue) {
                 bestValue = value;

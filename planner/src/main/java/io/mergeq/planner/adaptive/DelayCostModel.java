@@ -6,11 +6,13 @@ import static io.mergeq.planner.adaptive.DelayCurve.OWN_RATE;
 import static io.mergeq.planner.adaptive.DelayCurve.POINT_COUNT;
 import static io.mergeq.planner.adaptive.DelayCurve.TOTAL_HAZARD;
 
-import io.mergeq.core.QueueView;
+import io.mergeq.core.model.Priority;
 import io.mergeq.planner.PlannerParameters;
+import io.mergeq.planner.SlotAllowance;
 import io.mergeq.planner.prior.DurationPrior;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Estimates, for each head and future time, the cost per unit of time of the head not being decided by then.
@@ -26,18 +28,27 @@ final class DelayCostModel {
     private static final double GRID_START = 0.6;
     private static final double GRID_STEP = 0.27;
 
+    /** The time, in mean build durations, after which a build that waits for a result about its dependencies would finish. */
+    private static final double BLOCKED_FINISH_TIME = 1.6;
+
     private static final double URGENT_RATE = 10_000;
     private static final double TYPICAL_DEPENDENT_COUNT = 10;
 
     /** The tail starts no later than at this quantile of the recent latencies. */
     private static final double TAIL_QUANTILE = 0.86;
 
+    /**
+     * The earliest start of the tail in a queue that competes with others, in mean build durations. A small queue has too few latencies of its
+     * own, and would lose every slot to the late changes of large ones.
+     */
+    private static final double MIN_SHARED_TAIL_START = 1.6;
+
     /** Keeps the hazard of a head that cannot be ready in time finite. */
     private static final double MIN_READY_PROBABILITY = 0.007;
 
     private static final double MIN_WEIGHT = 0.004;
 
-    private final QueueView queue;
+    private final Supplier<SlotAllowance> allowances;
     private final DurationPrior durations;
     private final LatencyWindow latencies;
     private final PlannerParameters parameters;
@@ -47,8 +58,12 @@ final class DelayCostModel {
     private long gridOriginMs;
     private double maxTailRate;
 
-    DelayCostModel(QueueView queue, DurationPrior durations, LatencyWindow latencies, PlannerParameters parameters) {
-        this.queue = queue;
+    DelayCostModel(
+            Supplier<SlotAllowance> allowances,
+            DurationPrior durations,
+            LatencyWindow latencies,
+            PlannerParameters parameters) {
+        this.allowances = allowances;
         this.durations = durations;
         this.latencies = latencies;
         this.parameters = parameters;
@@ -89,8 +104,10 @@ final class DelayCostModel {
                         * dependentCount
                         * Math.pow(dependentCount / TYPICAL_DEPENDENT_COUNT, parameters.dependentExponent())
                 + parameters.descendantWasteRate() * limitCount(curve.descendantCount);
-        return parameters.informedDescendantWeight()
-                        * interpolateRate(curve.values, DESCENDANT_RATE, getGridPosition(timeMs))
+        return Bounds.max(
+                        parameters.blockedDescendantWeight() * curve.blockedDescendantRate,
+                        parameters.informedDescendantWeight()
+                                * interpolateRate(curve.values, DESCENDANT_RATE, getGridPosition(timeMs)))
                 + curve.backlogDiscount * wasteRate;
     }
 
@@ -98,10 +115,12 @@ final class DelayCostModel {
     long recomputeCurves(List<Head> heads, long nowMs, double meanSlotPrice) {
         gridOriginMs = nowMs;
         timeScaleMs = durations.getMeanMs();
-        // No latency counts as tail until some are known.
+        // No latency counts as tail until some are known, unless the queue competes with others.
         maxTailRate = 0;
-        if (latencies.hasEnoughSamples()) {
-            double relativeLatency = latencies.getQuantileMs(TAIL_QUANTILE) / timeScaleMs;
+        double relativeLatency = Math.max(
+                latencies.hasEnoughSamples() ? latencies.getQuantileMs(TAIL_QUANTILE) / timeScaleMs : 0,
+                allowances.get().otherChangeCount() > 0 && durations.hasSamples() ? MIN_SHARED_TAIL_START : 0);
+        if (relativeLatency > 0) {
             tailLatencyMs = timeScaleMs
                     * Math.min(
                             relativeLatency,
@@ -135,6 +154,7 @@ final class DelayCostModel {
         head.nearDependencies.removeIf(dependency -> dependency.resolved);
         double[] values = head.delayCurve.values;
         head.delayCurve.descendantCount = 0;
+        head.delayCurve.blockedDescendantRate = 0;
         Arrays.fill(values, TOTAL_HAZARD, TOTAL_HAZARD + POINT_COUNT, 0);
         Arrays.fill(values, DESCENDANT_RATE, DESCENDANT_RATE + POINT_COUNT, 0);
         for (Head dependency : head.nearDependencies) {
@@ -169,11 +189,18 @@ final class DelayCostModel {
     }
 
     /** Adds the own rate of {@code head} to that of its descendants or of the later dependents, whichever is larger. */
-    private static void computeBackward(Head head) {
+    private void computeBackward(Head head) {
+        ReadinessForecast forecast = head.delayCurve.forecast;
+        double blockedRate = Bounds.max(
+                head.delayCurve.blockedDescendantRate,
+                (1 - forecast.decidedProbability() - forecast.runningProbability())
+                        * getDecisionRate(head, gridOriginMs + BLOCKED_FINISH_TIME * timeScaleMs));
         double[] values = head.delayCurve.values;
         for (Head dependency : head.nearDependencies) {
             dependency.delayCurve.descendantCount =
                     1 + Math.max(dependency.delayCurve.descendantCount, head.delayCurve.descendantCount);
+            dependency.delayCurve.blockedDescendantRate =
+                    Bounds.max(dependency.delayCurve.blockedDescendantRate, blockedRate);
             double[] other = dependency.delayCurve.values;
             for (int point = 0; point < POINT_COUNT; point++) {
                 other[DESCENDANT_RATE + point] = values[OWN_RATE + point]
@@ -184,13 +211,16 @@ final class DelayCostModel {
 
     /** A build far back saves as many slots if it runs later, so the front gets them: see journal/backlog-order.md. */
     private double computeBacklogDiscount(int queueIndex) {
-        double depth = 1 + (double) queueIndex / Math.max(1, queue.getLedger().getBudget()) - parameters.backlogStart();
+        double depth = 1 + (double) queueIndex / Math.max(1, allowances.get().getBudget()) - parameters.backlogStart();
         return depth > 1 ? 1 / (depth * depth) : 1;
     }
 
     /** Returns the cost rate of the latency of {@code head}, beyond {@link PlannerParameters#baseRate}. */
     private double getTailRate(Head head, double bodyOdds) {
-        return head.urgent ? URGENT_RATE : maxTailRate / (1 + bodyOdds);
+        if (head.urgent) {
+            return URGENT_RATE;
+        }
+        return head.change.getSpec().priority() == Priority.LOW ? 0 : maxTailRate / (1 + bodyOdds);
     }
 
     /** Returns the odds that the latency of {@code head} at {@code timeMs} is in the distribution's body, not its tail. */

@@ -24,6 +24,12 @@ final class DelayCurve {
     /** An estimate of the number of transitive dependents. */
     int descendantCount;
 
+    /**
+     * The greatest decision rate of a descendant, times the probability that its deciding build has not started. {@link #DESCENDANT_RATE}
+     * gives such a descendant little weight because it is not ready, although results about its ancestors are what it waits for.
+     */
+    double blockedDescendantRate;
+
     ReadinessForecast forecast = ReadinessForecast.READY;
 
     /** The number of new dependents that are expected during one mean build duration. */

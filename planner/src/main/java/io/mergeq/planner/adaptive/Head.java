@@ -1,8 +1,10 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.state.PendingChange;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.enumeration.DependencyOutcomes;
 import io.mergeq.planner.inference.ChangeBelief;
@@ -65,6 +67,9 @@ final class Head {
     boolean outdated;
     double drift;
 
+    /** A running build of a dependent that has reported this head's failure, and is kept running to repeat it for the verdict. */
+    private @Nullable TrackedBuild repetition;
+
     /** The builds proposed in the latest round that have not been applied yet. */
     int proposedBuildCount;
 
@@ -94,6 +99,9 @@ final class Head {
     double durationMs;
     double informationRate;
     double cancelProbability;
+
+    /** The probability that a failure which a dependency causes hides the head's own. */
+    double maskingShare = 1;
 
     /** The factor by which running builds that have not failed yet lower the risk of an undiscovered cause. */
     double untestedRiskFactor = 1;
@@ -152,8 +160,37 @@ final class Head {
         return change.isUrgent() || change.isPrioritized();
     }
 
+    static List<PendingChange> getChanges(List<Head> heads) {
+        return heads.stream().map(head -> head.change).toList();
+    }
+
     static List<ChangeId> getIds(List<Head> heads) {
         return heads.isEmpty() ? List.of() : heads.stream().map(head -> head.id).toList();
+    }
+
+    @Nullable
+    TrackedBuild findBuild(BuildId buildId) {
+        return builds.stream()
+                .filter(tracked -> tracked.build.getId().equals(buildId))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns whether {@code failing}, a running build of a dependent, is or becomes this head's {@link #repetition}. */
+    boolean claimRepetition(TrackedBuild failing) {
+        if (repetition == null || repetition.build.getRecord().cancelReason() != null) {
+            FailedTest test = belief.findFailingTest();
+            boolean repeats = test != null
+                    && failing.build.includesDependency(change)
+                    && failing.failedTests.stream().anyMatch(test::isSameTest);
+            repetition = repeats ? failing : null;
+            outdated |= repeats;
+        }
+        return repetition == failing;
+    }
+
+    boolean expectsRepetition() {
+        return repetition != null && repetition.build.getRecord().state() == BuildState.RUNNING;
     }
 
     /** Returns the stack parent of {@code dependency} if that is a dependency of this head too. */
@@ -173,7 +210,7 @@ final class Head {
         return Bounds.max(1, overlap * Math.min(targetCount, dependency.targetCount)) / dependency.targetCount;
     }
 
-    /** Returns the probability that {@code dependency} fails a build of this head that includes it, or is withdrawn. */
+    /** Returns the probability that {@code dependency} hides the result of a build of this head that includes it, or is withdrawn. */
     double estimateExposure(Head dependency) {
         double fraction = estimateSharedFraction(dependency);
         double failingFraction = fraction;
@@ -183,7 +220,7 @@ final class Head {
         }
         double exposure = (dependency.defectRisk + dependency.conflictRisk) * fraction
                 + dependency.attributedRisk * failingFraction;
-        return Bounds.min(0.99, dependency.cancelProbability + exposure);
+        return Bounds.min(0.99, dependency.cancelProbability + maskingShare * exposure);
     }
 
     void updateUncoveredRisk(PlannerParameters parameters) {
@@ -211,6 +248,7 @@ final class Head {
         builds.forEach(TrackedBuild::markStopped);
         builds.clear();
         candidates = null;
+        repetition = null;
         parent = null;
     }
 

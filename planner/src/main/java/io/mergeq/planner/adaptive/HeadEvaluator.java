@@ -1,8 +1,8 @@
 package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.planner.JobAdmission;
+import io.mergeq.planner.SlotDemand;
 import io.mergeq.planner.inference.ChangeBelief;
 import io.mergeq.planner.inference.OutcomeModel;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ final class HeadEvaluator {
         this.model = model;
 
         this.cancellingCount = cancellingCount;
-        this.allocator = new ValueAllocator(context.queue(), context.parameters());
+        this.allocator = new ValueAllocator(context);
         this.verdicts = new VerdictAdvisor(context);
         this.nowMs = context.queue().getTimeMs();
     }
@@ -183,15 +183,19 @@ final class HeadEvaluator {
         // Verdicts go in a round of their own, because they change which paths exist.
         List<Command> commands = verdicts.proposeCommands(nowMs);
         if (commands.isEmpty()) {
-            SlotLedger ledger = context.queue().getLedger();
+
             allocator.updateAdmission(JobAdmission.readQueue(context.queue(), isSlotAwaited), graph.getHeads());
-            commands = allocator.fundBuilds(ledger, this::evaluateHead, proposedHeads::add);
+            commands = allocator.fundBuilds(this::evaluateHead, proposedHeads::add);
             if (mayPreempt) {
-                int soonFreeCount = ledger.getFreeSlotCount() - commands.size() + cancellingCount.getAsInt();
-                commands.addAll(allocator.preemptBuilds(ledger, soonFreeCount, this::evaluateHead));
+                commands.addAll(
+                        allocator.preemptBuilds(commands.size(), cancellingCount.getAsInt(), this::evaluateHead));
             }
         }
         return commands;
+    }
+
+    SlotDemand getDemand() {
+        return allocator.computeDemand(cancellingCount.getAsInt());
     }
 
     private double getSweepPeriodMs() {
@@ -221,6 +225,9 @@ final class HeadEvaluator {
 
     private void evaluateHead(Head head) {
         head.cancelProbability = context.priors().getCancelProbability((double) Math.max(0, nowMs - head.acceptedAtMs));
+        head.maskingShare = 1
+                - context.parameters().unmaskedShare()
+                        * context.priors().getTests().getCompleteShare();
         publishProbability(head);
         head.markEvaluated(nowMs);
         head.durationMs = context.durations().predictDurationMs(head.change, nowMs);

@@ -1,7 +1,7 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.state.PendingChange;
 import io.mergeq.planner.inference.ChangeBelief;
 import io.mergeq.planner.inference.OutcomeModel;
 import it.unimi.dsi.fastutil.objects.ObjectRBTreeSet;

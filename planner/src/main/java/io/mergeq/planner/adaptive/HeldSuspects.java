@@ -1,6 +1,6 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.planner.inference.RetainedEvidence;
 import java.util.HashMap;
 import java.util.Map;

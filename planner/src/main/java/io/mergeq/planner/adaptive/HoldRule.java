@@ -1,9 +1,10 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.Containers;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.PlannerParameters;
 import java.util.Arrays;
 
@@ -25,7 +26,15 @@ final class HoldRule {
         return isLateSuspect(head, context, nowMs)
                 && hasOwnFailure(head)
                 && head.change.getDependents().size() <= MAX_DEPENDENT_COUNT
-                && !isInChainOfHolds(head.change);
+                && !isInChainOfHolds(head.change)
+                && !mayLoseIndexWithoutFault(head.change, context.queue());
+    }
+
+    /** The hold of a suspect ends its claim to its index, although a fault may explain its failures, or it may contain a sound change. */
+    private static boolean mayLoseIndexWithoutFault(PendingChange change, QueueView queue) {
+        return change.getPosition().isDisplaced()
+                || queue.getAttribution().hasMainlineFaultOn(change.getSpec().targets())
+                || Containers.isAwaitedContainer(queue, change);
     }
 
     /** Each change that has failed without {@code change}, or is about to, would be held again and return to the end of the queue. */
@@ -36,23 +45,21 @@ final class HoldRule {
 
     private static boolean isLateSuspect(Head head, PlanningContext context, long nowMs) {
         int holdCount = Math.max(head.holdCount, head.change.getHoldHistory().suspectCount());
-        if (head.urgent
-                || holdCount >= MAX_HOLD_COUNT
-                || head.dependentCount == 0
-                || context.queue().getRulesVersion() < RulesVersion.V3) {
+        if (head.urgent || holdCount >= MAX_HOLD_COUNT || head.dependentCount == 0) {
             return false;
         }
         PlannerParameters parameters = context.parameters();
+        long waitStartMs = context.stalls().getWaitStartMs(head, nowMs);
         double scaleMs = context.costs().getTimeScaleMs();
         if (head.belief.getIntermittentProbability() > parameters.intermittentHoldProbability()
-                && nowMs - head.queuedAtMs > parameters.intermittentHoldAge() * scaleMs) {
+                && nowMs - waitStartMs > parameters.intermittentHoldAge() * scaleMs) {
             return true;
         }
         double maxQueuedAtMs = nowMs - parameters.blockingHoldAge() * scaleMs;
         // Each hold discards a failure. Without dependencies, the one that follows a release is half of a verdict.
         return (holdCount == 0 || head.change.hasDependencies())
                 && head.belief.getAttributedRisk() > parameters.holdProbability()
-                && head.queuedAtMs < maxQueuedAtMs
+                && waitStartMs < maxQueuedAtMs
                 && head.nextResultAtMs > nowMs + parameters.holdGracePeriod() * scaleMs
                 && Arrays.stream(context.graph().listDependents(head))
                         .anyMatch(dependent -> dependent.queuedAtMs < maxQueuedAtMs && waitsOnlyForSuspects(dependent));
@@ -67,7 +74,7 @@ final class HoldRule {
                 .map(Build::getRecord)
                 .anyMatch(build -> build.result() == BuildResult.FAILED
                         && !build.isMergeFailureOfDependency()
-                        && QueueTracker.isSelfContained(build));
+                        && ResultObserver.isSelfContained(build));
     }
 
     /** Returns whether a build of {@code head} has passed that omits all of its unresolved dependencies. */

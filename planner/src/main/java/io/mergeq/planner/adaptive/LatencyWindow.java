@@ -1,9 +1,10 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.Priority;
 import java.util.Arrays;
 
-/** The latencies of the latest landed changes. */
+/** The latencies of the latest landed changes of normal priority. */
 final class LatencyWindow {
     private static final int MIN_SAMPLE_COUNT = 50;
 
@@ -11,7 +12,7 @@ final class LatencyWindow {
     private long sampleCount;
 
     void learnOutcome(ChangeOutcome outcome) {
-        if (outcome.isLanded()) {
+        if (outcome.isLanded() && outcome.spec().priority() == Priority.NORMAL) {
             latenciesMs[(int) (sampleCount++ % latenciesMs.length)] =
                     (double) (outcome.resolvedAtMs() - outcome.acceptedAtMs());
         }

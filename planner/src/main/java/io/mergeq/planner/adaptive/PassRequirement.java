@@ -1,10 +1,10 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.VerdictRules;
+import io.mergeq.planner.SlotAllowance;
 
 /**
  * Decides how many matching passes a change needs, against a defect that shows in only some builds.
@@ -34,26 +34,28 @@ final class PassRequirement {
 
     /** Returns whether the load of the queue is known. Without any slot, every queue looks busy. */
     static boolean hasCapacity(QueueView queue) {
-        return queue.getLedger().getFreeSlotCount() + queue.getLedger().countChargedSlots() > 0
+        return queue.getLedger().getFreeSlotCount()
+                                + queue.getLedger().getCluster().countChargedSlots()
+                        > 0
                 && !queue.getLedger().isFundingPaused();
     }
 
     /** Sets the passes that {@code head} needs if none of its builds fails. */
-    static void initializePassCount(Head head, QueueView queue) {
+    static void initializePassCount(Head head, SlotAllowance allowance) {
         PendingChange change = head.change;
         head.initialPassCount = change.getConclusiveBuilds().isEmpty()
                         && change.getRunningBuilds().isEmpty()
-                ? computeInitialPassCount(queue)
+                ? computeInitialPassCount(allowance)
                 : Math.min(change.getRequiredPassCount(), IDLE_PASS_COUNT);
         if (head.initialPassCount > 1) {
             head.belief.raiseIntermittentPrior(MIN_IDLE_INTERMITTENT_PRIOR);
         }
     }
 
-    /** Returns the passes that a change needs if it enters {@code queue} now and none of its builds fails. */
-    private static int computeInitialPassCount(QueueView queue) {
-        int capacity = ValueAllocator.getCapacity(queue.getLedger());
-        if (queue.getRulesVersion() < RulesVersion.V2 || computeLoad(queue) > 1) {
+    /** Returns the passes that a change needs if it enters the queue now and none of its builds fails. */
+    private static int computeInitialPassCount(SlotAllowance allowance) {
+        int capacity = allowance.getPoolSize();
+        if (computeLoad(allowance) > 1) {
             return 1;
         }
         return capacity >= IDLE_SLOTS_PER_CHANGE ? IDLE_PASS_COUNT : Math.min(2, capacity);
@@ -61,10 +63,8 @@ final class PassRequirement {
 
     /** Returns the passes that {@code head} needs now. It stops treating the head as idle once that is urgent or the queue is busy. */
     static int computePassCount(Head head, PlanningContext context) {
-        if (context.queue().getRulesVersion() < RulesVersion.V2) {
-            return 1;
-        }
-        if (head.urgent || (hasCapacity(context.queue()) && computeLoad(context.queue()) > 2)) {
+
+        if (head.urgent || (hasCapacity(context.queue()) && computeLoad(context.getAllowance()) > 2)) {
             head.initialPassCount = 1;
         }
         int failureCount = countResults(head, BuildResult.FAILED);
@@ -76,10 +76,10 @@ final class PassRequirement {
                 computeConfirmingPassCount(head, context.parameters().maxIntermittentOdds()));
     }
 
-    /** Returns the number of pending changes, relative to the most that an idle queue has. */
-    private static double computeLoad(QueueView queue) {
-        return queue.getPendingChanges().size()
-                / Math.max(1.0, (double) ValueAllocator.getCapacity(queue.getLedger()) / IDLE_SLOTS_PER_CHANGE);
+    /** Returns the number of changes that compete for the queue's slots, relative to the most that an idle queue has. */
+    private static double computeLoad(SlotAllowance allowance) {
+        return allowance.countCompetingChanges()
+                / Math.max(1.0, (double) allowance.getPoolSize() / IDLE_SLOTS_PER_CHANGE);
     }
 
     /** Returns the number of passes after which the odds of an intermittent defect would be at most {@code maxOdds}. */

@@ -1,15 +1,17 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.planner.SlotAllowance;
 import io.mergeq.planner.inference.OutcomeModel;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ final class PlanningWindow {
     private static final int EXAMINATIONS_PER_DEPARTURE = 100;
 
     private final QueueView queue;
+    private final Supplier<SlotAllowance> allowances;
     private final HeadGraph graph;
     private final OutcomeModel model;
 
@@ -48,9 +51,10 @@ final class PlanningWindow {
 
     private long departureCount;
 
-    PlanningWindow(QueueView queue, HeadGraph graph, OutcomeModel model) {
+    PlanningWindow(QueueView queue, Supplier<SlotAllowance> allowances, HeadGraph graph, OutcomeModel model) {
         this.graph = graph;
         this.queue = queue;
+        this.allowances = allowances;
         this.model = model;
         reloadChanges();
     }
@@ -87,7 +91,10 @@ final class PlanningWindow {
 
     boolean canExamineChange() {
         long budget = queue.getLedger().getBudget();
-        boolean hasRoom = graph.getHeads().size() < Math.max(MIN_CHANGE_LIMIT, CHANGES_PER_SLOT * budget)
+        boolean hasRoom = graph.getHeads().size()
+                        < Math.max(
+                                MIN_CHANGE_LIMIT,
+                                CHANGES_PER_SLOT * (long) allowances.get().getBudget())
                 || queue.getLedger().getFreeSlotCount() > MAX_IDLE_SHARE * budget;
         return !unexamined.isEmpty() && hasRoom && model.getSize() < MAX_MODEL_SIZE;
     }

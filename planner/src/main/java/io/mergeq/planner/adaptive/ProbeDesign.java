@@ -45,8 +45,9 @@ record ProbeDesign(
                 uncoveredRisk += dependency.uncoveredConflictRisk
                         * head.estimateSharedFraction(dependency)
                         * dependency.informationRate;
-                pairRisk +=
-                        dependency.conflictRisk * head.estimateSharedFraction(dependency) + dependency.attributedRisk;
+                pairRisk += head.maskingShare
+                        * (dependency.conflictRisk * head.estimateSharedFraction(dependency)
+                                + dependency.attributedRisk);
             } else {
                 ineligibleCount += dependency.getLandProbability();
             }
@@ -87,7 +88,7 @@ record ProbeDesign(
 
     /** Returns the probability that {@code dependency} or a stack ancestor refutes the probe, or fails it without any conflict. */
     private static double getSingleRisk(Head head, Head dependency) {
-        double risk = dependency.defectRisk * head.estimateSharedFraction(dependency)
+        double risk = head.maskingShare * dependency.defectRisk * head.estimateSharedFraction(dependency)
                 + dependency.cancelProbability
                 + REFUTATION_RISK_SHARE * (dependency.defectRisk + dependency.conflictRisk + dependency.attributedRisk)
                 + dependency.belief.getPrerequisiteProbability();

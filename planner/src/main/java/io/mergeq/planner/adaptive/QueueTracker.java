@@ -1,71 +1,95 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.CancelReason;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.Priority;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.QueueObserver;
+import io.mergeq.planner.SlotAllowance;
 import io.mergeq.planner.inference.ChangeBelief;
 import io.mergeq.planner.inference.OutcomeModel;
+import io.mergeq.planner.prior.CancellationPrior;
 import io.mergeq.planner.prior.DurationPrior;
 import io.mergeq.planner.prior.FailurePriors;
+import io.mergeq.planner.verdict.FailureAssessor;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the queue's events: it maintains the heads, passes results to the outcome model, and learns the priors. */
 final class QueueTracker implements QueueObserver {
-    /** A cause involves at most two changes, and the later entries of a hint are mostly wrong. */
-    private static final int MAX_HINT_COUNT = 2;
-
     /** Each insertion reads all conflicting changes, so more moved changes than this enter the window in the steps of a round. */
     private static final int MAX_INSERTED_CHANGES = 64;
 
     private final QueueView queue;
-    private final PlannerParameters parameters;
-    private final FailurePriors priors = new FailurePriors();
-    private final DurationPrior durations = new DurationPrior();
-    private final LatencyWindow latencies = new LatencyWindow();
+    private final FailurePriors priors;
+    private final QueuePriors queuePriors;
 
-    /** The cancelling builds whose slots will soon be free. */
-    private final Set<BuildId> cancellingBuilds = new HashSet<>();
+    private final CancellationPrior cancellations;
 
     private final HeldSuspects heldSuspects = new HeldSuspects();
     private final HeadGraph graph = new HeadGraph();
+    private final StallHistory stalls;
     private final OutcomeModel model;
+    private final ResultObserver results;
     private final PlanningWindow window;
     private final HeadEvaluator evaluator;
 
     /** The changes that the current transition has moved. */
     private final Set<ChangeId> movedChanges = new HashSet<>();
 
+    private SlotAllowance allowance;
     private long examinedCount;
 
-    QueueTracker(QueueView queue, List<ChangeOutcome> recentOutcomes, PlannerParameters parameters) {
+    QueueTracker(QueueView queue, QueuePriors queuePriors, FailureAssessor assessor, PlannerParameters parameters) {
         this.queue = queue;
-        this.parameters = parameters;
-        recentOutcomes.forEach(this::learnOutcome);
+        this.allowance = SlotAllowance.createExclusive(queue);
+        this.queuePriors = queuePriors;
+        this.priors = queuePriors.failures;
+        DurationPrior durations = queuePriors.durations;
+        this.cancellations = new CancellationPrior(durations);
+        this.stalls = new StallHistory(queue);
         this.model = new OutcomeModel(priors, parameters);
-        this.window = new PlanningWindow(queue, graph, model);
-        DelayCostModel costs = new DelayCostModel(queue, durations, latencies, parameters);
+        this.results = new ResultObserver(model, graph, queuePriors, parameters);
+        this.window = new PlanningWindow(queue, this::getAllowance, graph, model);
+        DelayCostModel costs = new DelayCostModel(this::getAllowance, durations, queuePriors.latencies, parameters);
         this.evaluator = new HeadEvaluator(
-                new PlanningContext(queue, graph, costs, priors, durations, parameters), model, cancellingBuilds::size);
+                new PlanningContext(
+                        queue,
+                        this::getAllowance,
+                        graph,
+                        costs,
+                        priors,
+                        durations,
+                        cancellations,
+                        assessor,
+                        stalls,
+                        parameters),
+                model,
+                cancellations::countRequests);
+    }
+
+    SlotAllowance getAllowance() {
+        return allowance;
+    }
+
+    void setAllowance(SlotAllowance allowance) {
+        this.allowance = allowance;
     }
 
     HeadEvaluator getEvaluator() {
@@ -86,6 +110,7 @@ final class QueueTracker implements QueueObserver {
 
     /** Does what must wait until all events of a transition have been observed, because it reads the queue's state. */
     void completeTransition() {
+        stalls.updateHistory();
         if (!movedChanges.isEmpty()) {
             List<PendingChange> changes = movedChanges.stream()
                     .flatMap(id -> Stream.ofNullable(queue.findPendingChange(id)))
@@ -141,7 +166,7 @@ final class QueueTracker implements QueueObserver {
     public void observeDeparture(ChangeId id, @Nullable ChangeOutcome outcome) {
         Head head = graph.findHead(id);
         if (outcome != null) {
-            learnOutcome(outcome);
+            queuePriors.learnOutcome(outcome);
             heldSuspects.removeChange(id);
         }
         if (head != null) {
@@ -194,6 +219,12 @@ final class QueueTracker implements QueueObserver {
         }
         Set<BuildId> validBuilds = new HashSet<>();
         head.change.getConclusiveBuilds().forEach(build -> validBuilds.add(build.getId()));
+        // The failures that an unfinished or preempted build has reported count until it is invalidated.
+        for (TrackedBuild tracked : head.builds) {
+            if (tracked.hasFailedTests() && tracked.build.getRecord().cancelReason() != CancelReason.INVALIDATED) {
+                validBuilds.add(tracked.build.getId());
+            }
+        }
         if (head.builds.removeIf(tracked -> tracked.build.getRecord().state() == BuildState.FINISHED
                 && !validBuilds.contains(tracked.build.getId()))) {
             model.discardFailures(head.belief, build -> !validBuilds.contains(build));
@@ -223,7 +254,7 @@ final class QueueTracker implements QueueObserver {
     @Override
     public void observeCancelRequest(BuildSpec build, CancelReason reason) {
         if (reason != CancelReason.SESSION_SUSPECTED) {
-            cancellingBuilds.add(build.id());
+            cancellations.observeRequest(build, queue.getTimeMs());
         }
         Head head = findHeadOf(build);
         if (head != null) {
@@ -232,17 +263,28 @@ final class QueueTracker implements QueueObserver {
     }
 
     @Override
+    public void observeReportedFailure(BuildSpec build) {
+        Head head = findHeadOf(build);
+        TrackedBuild tracked = head == null ? null : head.findBuild(build.id());
+        if (head != null && tracked != null) {
+            results.observeReportedFailures(head, tracked);
+            evaluator.updateHead(head);
+        }
+    }
+
+    @Override
     public void observeCompletion(BuildSpec build, BuildReport report) {
+        priors.getTests().learnReport(report);
         // A refuted build may have failed because of a change that has left the model, so only its pass counts.
-        boolean counts = !cancellingBuilds.remove(build.id()) || report.result() == BuildResult.PASSED;
+        boolean counts = !cancellations.observeCompletion(build.id(), queue.getTimeMs())
+                || report.result() == BuildResult.PASSED;
         Head head = findHeadOf(build);
         if (head == null || !counts) {
             return;
         }
-        for (TrackedBuild tracked : head.builds) {
-            if (tracked.build.getId().equals(build.id())) {
-                observeResult(head, tracked);
-            }
+        TrackedBuild tracked = head.findBuild(build.id());
+        if (tracked != null) {
+            results.observeResult(head, tracked);
         }
         evaluator.updateHead(head);
     }
@@ -250,7 +292,11 @@ final class QueueTracker implements QueueObserver {
     private Head addHead(PendingChange change) {
         ChangeBelief belief = model.addChange(change, queue.getFinalCount(FinalState.LANDED));
         Head head = graph.addHead(change, belief, model.findNeighbors(belief));
-        PassRequirement.initializePassCount(head, queue);
+        PassRequirement.initializePassCount(head, allowance);
+        if (change.getSpec().priority() == Priority.LOW) {
+            // The time for which it was deferred does not make it late.
+            head.queuedAtMs = queue.getTimeMs();
+        }
         HeldSuspects.Entry hold = heldSuspects.findEntry(head.id);
         if (hold != null) {
             head.holdCount = hold.holdCount();
@@ -285,55 +331,19 @@ final class QueueTracker implements QueueObserver {
                 .forEach(this::discardHead);
     }
 
-    private void learnOutcome(ChangeOutcome outcome) {
-        priors.learnOutcome(outcome);
-        durations.learnOutcome(outcome);
-        latencies.learnOutcome(outcome);
-    }
-
     private void restoreBuilds(Head head) {
-        for (Build build : head.change.getConclusiveBuilds()) {
-            TrackedBuild tracked = new TrackedBuild(build, head, graph);
-            head.builds.add(tracked);
-            if (isSelfContained(build.getRecord())) {
-                observeResult(head, tracked);
+        for (List<Build> builds : List.of(head.change.getConclusiveBuilds(), head.change.getRunningBuilds())) {
+            for (Build build : builds) {
+                TrackedBuild tracked = new TrackedBuild(build, head, graph);
+                head.builds.add(tracked);
+                results.restoreBuild(head, tracked);
             }
         }
-        head.change.getRunningBuilds().forEach(build -> head.builds.add(new TrackedBuild(build, head, graph)));
-    }
-
-    /** Returns whether the result of {@code build} can be interpreted without the changes that have left the queue. */
-    static boolean isSelfContained(BuildRecord build) {
-        return build.failedTargets().isEmpty()
-                ? build.result() == BuildResult.PASSED || !build.isContradicted()
-                : build.failedTargets().stream().noneMatch(build::isContradictedOn);
-    }
-
-    private void observeResult(Head head, TrackedBuild tracked) {
-        BuildRecord record = tracked.build.getRecord();
-        if (record.result() == BuildResult.PASSED) {
-            model.observePass(tracked.tree);
-        } else if (record.result() == BuildResult.FAILED
-                && !record.isMergeFailureOfDependency()
-                && head.change.getConclusiveBuilds().contains(tracked.build)) {
-            List<ChangeId> hintedChanges =
-                    record.hintedChanges().stream().limit(MAX_HINT_COUNT).toList();
-            hintedChanges.stream()
-                    .map(graph::findHead)
-                    .filter(Objects::nonNull)
-                    .forEach(hinted -> hinted.hinted = true);
-            model.observeFailure(
-                    tracked.tree,
-                    record.failedTargets(),
-                    hintedChanges,
-                    Math.pow(durations.getFlakeRatio(head.change, record), parameters.timingExponent()));
-        } else {
-            return;
-        }
-        head.finishedProbeCount += tracked.isProbe() ? 1 : 0;
     }
 
     private @Nullable Head findHeadOf(BuildSpec build) {
-        return build.kind() == BuildKind.MAINLINE_CHECK ? null : graph.findHead(build.head());
+        return build.kind() == BuildKind.MAINLINE_CHECK || !build.members().isEmpty()
+                ? null
+                : graph.findHead(build.head());
     }
 }

@@ -1,11 +1,12 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.PendingChange;
 import io.mergeq.planner.inference.BuildTree;
 import io.mergeq.planner.inference.ChangeBelief;
 import java.util.ArrayList;
@@ -15,6 +16,9 @@ import java.util.List;
 final class TrackedBuild {
     final Build build;
     final BuildTree tree;
+
+    /** The failed tests that the outcome model has. A running build with one is expected to fail. */
+    final List<FailedTest> failedTests = new ArrayList<>(0);
 
     private final List<Head> excluded = new ArrayList<>(0);
 
@@ -56,6 +60,23 @@ final class TrackedBuild {
         pooled.clear();
     }
 
+    boolean hasFailedTests() {
+        return !failedTests.isEmpty();
+    }
+
+    /** Returns whether this running path has reported a failure on a target where it has the same changes as the path without {@code omitted}. */
+    boolean isFailingOn(List<Head> omitted) {
+        if (!hasFailedTests() || isProbe() || build.getRecord().state() != BuildState.RUNNING) {
+            return false;
+        }
+        List<Head> mismatches = new ArrayList<>(getExcluded());
+        mismatches.removeAll(omitted);
+        omitted.stream().filter(dependency -> !excluded.contains(dependency)).forEach(mismatches::add);
+        return failedTests.stream()
+                .anyMatch(test -> mismatches.stream()
+                        .noneMatch(dependency -> dependency.change.getSpec().affectsTarget(test.target())));
+    }
+
     boolean isProbe() {
         return build.getKind() == BuildKind.PROBE;
     }
@@ -66,11 +87,12 @@ final class TrackedBuild {
         return excluded;
     }
 
-    /** Returns whether the build holds a slot, or has a result that could decide its head. */
+    /** Returns whether the build holds a slot, has failures, or has a pass that could land its head. */
     boolean isRelevant() {
         BuildRecord record = build.getRecord();
         return record.state() != BuildState.FINISHED
                 || record.result() == BuildResult.FAILED
+                || hasFailedTests()
                 || (record.result() == BuildResult.PASSED && build.isEligibleForLanding());
     }
 }

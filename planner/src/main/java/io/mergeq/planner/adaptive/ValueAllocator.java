@@ -1,11 +1,13 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.SlotLedger;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.SlotLedger;
 import io.mergeq.planner.JobAdmission;
 import io.mergeq.planner.PlannerParameters;
+import io.mergeq.planner.SlotAllowance;
+import io.mergeq.planner.SlotDemand;
 import io.mergeq.planner.enumeration.CandidateHeap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +31,7 @@ final class ValueAllocator {
     private static final int FLAT_PRICE_SLOT_COUNT = 800;
     private static final int FLAT_PRICE_BUILDS_PER_CHANGE = 2;
 
+    private final PlanningContext context;
     private final QueueView queue;
     private final PlannerParameters parameters;
     private final CandidateHeap<HeadEntry> candidates = new CandidateHeap<>();
@@ -39,9 +42,10 @@ final class ValueAllocator {
     private JobAdmission admission = new JobAdmission(List.of(), List.of(), List.of(), List.of());
     private double meanLogPrice;
 
-    ValueAllocator(QueueView queue, PlannerParameters parameters) {
-        this.queue = queue;
-        this.parameters = parameters;
+    ValueAllocator(PlanningContext context) {
+        this.context = context;
+        this.queue = context.queue();
+        this.parameters = context.parameters();
     }
 
     /** Returns the geometric mean of the price over recent rounds. */
@@ -77,12 +81,13 @@ final class ValueAllocator {
     }
 
     /** Returns the builds to fund in one round, and passes each of their heads to {@code fundedHeads}, once. */
-    List<Command> fundBuilds(SlotLedger ledger, Consumer<Head> evaluator, Consumer<Head> fundedHeads) {
+    List<Command> fundBuilds(Consumer<Head> evaluator, Consumer<Head> fundedHeads) {
         List<Command> commands = new ArrayList<>();
-        int freeCount = ledger.getFreeSlotCount();
-        int capacity = getCapacity(ledger);
-        for (; freeCount > 0 && commands.size() < admission.getMaxBuildCount(); freeCount--) {
-            Head head = findBestAbove(candidates, getPrice(freeCount, capacity), evaluator);
+        SlotAllowance allowance = context.getAllowance();
+        int freeCount = allowance.getFreeSlotCount();
+        int maxCount = Math.min(allowance.maxBuildCount(), admission.getMaxBuildCount());
+        for (; freeCount > 0 && commands.size() < maxCount; freeCount--) {
+            Head head = findBestAbove(candidates, getPrice(freeCount), evaluator);
             if (head == null) {
                 break;
             }
@@ -93,24 +98,36 @@ final class ValueAllocator {
                 fundedHeads.accept(head);
             }
         }
-        meanLogPrice += (Math.log(getPrice(freeCount, capacity)) - meanLogPrice) / (2.0 * capacity + 10);
+        meanLogPrice += (Math.log(getPrice(freeCount)) - meanLogPrice) / (2.0 * allowance.getCapacity() + 10);
         return commands;
     }
 
-    /** Returns the builds to preempt, given that {@code soonFreeCount} slots are free or about to be. */
-    List<Command> preemptBuilds(SlotLedger ledger, int soonFreeCount, Consumer<Head> evaluator) {
+    /** Returns the builds to preempt in a round that funds {@code fundedCount}, while {@code cancellingCount} of the queue's builds stop. */
+    List<Command> preemptBuilds(int fundedCount, int cancellingCount, Consumer<Head> evaluator) {
+        SlotLedger ledger = queue.getLedger();
         // While a lowered budget drains, a preempted build frees no slot.
-        if (ledger.isFundingPaused() || ledger.countChargedSlots() > ledger.getBudget()) {
+        if (ledger.isFundingPaused()
+                || ledger.countChargedSlots() > ledger.getBudget()
+                || ledger.getCluster().countChargedSlots() > ledger.getCluster().getBudget()) {
             return List.of();
         }
         List<Command> commands = new ArrayList<>();
-        int capacity = getCapacity(ledger);
+        SlotAllowance allowance = context.getAllowance();
+        int soonFreeCount = cancellingCount
+                + Math.min(
+                        allowance.getFreeSlotCount() + allowance.otherCancellingCount(),
+                        queue.getSettings().maxSlots() - ledger.countChargedSlots())
+                - fundedCount;
         Head waiting = findBestAbove(candidates, parameters.minSlotPrice(), evaluator);
-        double demand = waiting == null ? parameters.minSlotPrice() : waiting.fundingEntry.getPriority();
-        double hysteresis = 1 + parameters.preemptionMargin();
+        double demand = Math.max(
+                allowance.competingValue(),
+                waiting == null ? parameters.minSlotPrice() : waiting.fundingEntry.getPriority());
+        // A build that is slow to stop loses its whole value for a part of its slot time.
+        double hysteresis =
+                (1 + parameters.preemptionMargin()) / context.cancellations().getFreedShare();
         while (true) {
             int freeCount = soonFreeCount + commands.size();
-            double price = freeCount == 0 ? demand : Math.min(demand, getPrice(freeCount, capacity));
+            double price = freeCount == 0 ? demand : Math.min(demand, getPrice(freeCount));
             Head head = findBestAbove(runningBuilds, -demand / hysteresis, evaluator);
             if (head == null) {
                 return commands;
@@ -123,24 +140,41 @@ final class ValueAllocator {
             CandidateStream stream = Objects.requireNonNull(head.candidates);
             Build build = stream.takeWorstBuild();
             runningBuilds.setPriority(head.preemptionEntry, -stream.getWorstValue());
-            if (!ledger.getDrainedWorkers().contains(build.getSpec().workerName())) {
+            if (!ledger.getCluster()
+                    .getDrainedWorkers()
+                    .contains(build.getSpec().workerName())) {
                 commands.add(new Command.PreemptBuild(build.getId()));
             }
         }
     }
 
-    static int getCapacity(SlotLedger ledger) {
-        return Math.max(1, ledger.getFreeSlotCount() + ledger.countChargedSlots());
+    /** Returns the demand of the best candidate that has no slot. */
+    SlotDemand computeDemand(int cancellingCount) {
+
+        HeadEntry best = candidates.peekBest();
+        double value = best == null || queue.getLedger().isFundingPaused() ? 0 : best.getPriority();
+        if (!admission.jobs().isEmpty()) {
+            // Any released slot may be on a platform for which a change waits, and a preempted one on another.
+            return new SlotDemand(1, value, /* mayPreempt= */ false, cancellingCount);
+        }
+        int freeCount = 1;
+        int reserveCount = (int)
+                Math.ceil(parameters.reserveShare() * context.getAllowance().getPoolSize());
+        if (value <= getPrice(reserveCount)) {
+            return new SlotDemand(Integer.MAX_VALUE, 0, /* mayPreempt= */ false, cancellingCount);
+        }
+        while (value <= getPrice(freeCount)) {
+            freeCount++;
+        }
+        return new SlotDemand(freeCount, value, /* mayPreempt= */ true, cancellingCount);
     }
 
     /** Returns the least price of a slot while {@code chargedCount} are charged. */
-    static double getPriceFloor(int chargedCount, QueueView queue, PlannerParameters parameters) {
-        int jobCount = Math.max(1, queue.getLedger().getJobs().getRequiredJobs().size());
+    static double getPriceFloor(int chargedCount, SlotAllowance allowance, PlannerParameters parameters) {
+        int jobCount = Math.max(
+                1, allowance.queue().getLedger().getJobs().getRequiredJobs().size());
         double flatPriceCount = Math.max(
-                FLAT_PRICE_SLOT_COUNT,
-                FLAT_PRICE_BUILDS_PER_CHANGE
-                        * jobCount
-                        * queue.getPendingChanges().size());
+                FLAT_PRICE_SLOT_COUNT, FLAT_PRICE_BUILDS_PER_CHANGE * jobCount * allowance.countCompetingChanges());
         double ratio = Math.max(1, chargedCount / flatPriceCount);
         // A confirming probe is worth maxSlotPrice, and must exceed the floor.
         return Math.min(Math.nextDown(parameters.maxSlotPrice()), parameters.minSlotPrice() * ratio * ratio * ratio);
@@ -160,14 +194,17 @@ final class ValueAllocator {
         return null;
     }
 
-    private double getPrice(int freeCount, int capacity) {
+    private double getPrice(int freeCount) {
+        SlotAllowance allowance = context.getAllowance();
+        int capacity = allowance.getPoolSize();
         double reserve = parameters.reserveShare() * capacity;
-        double minPrice = getPriceFloor(capacity - freeCount, queue, parameters);
+        double minPrice = getPriceFloor(capacity - freeCount, allowance, parameters);
         if (freeCount >= reserve) {
             return minPrice;
         }
-        double logPrice =
-                Math.log(minPrice) + (1 - freeCount / reserve) * Math.log(parameters.maxSlotPrice() / minPrice);
+        double logPrice = Math.log(minPrice)
+                + (1 - freeCount / reserve) * Math.log(parameters.maxSlotPrice() / minPrice)
+                + Math.log(allowance.priceFactor());
         double weight = parameters.priceMemory() / (1 + parameters.priceMemory());
         return Math.max(minPrice, Math.exp(weight * meanLogPrice + (1 - weight) * logPrice));
     }

@@ -23,7 +23,7 @@ final class ValueCorrection {
             waitMs += share * Bounds.clamp(dependency.nextResultAtMs - nowMs, 0, scaleMs);
         }
         double load = (context.graph().getHeads().size() + 1.0)
-                / ValueAllocator.getCapacity(context.queue().getLedger());
+                / context.getAllowance().getCapacity();
         this.parameters = context.parameters();
         this.features = new FeatureWeights(
                 /* bias= */ 1,

@@ -1,9 +1,9 @@
 package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.VerdictRules;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.inference.ConflictEstimate;
+import io.mergeq.planner.verdict.Failures;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -13,7 +13,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proposes to fail each change whose failure both the outcome model and the state machine consider confirmed, and to
+ * Proposes to fail each change whose failure the outcome model considers certain and a second build has repeated, and to
  * require further passes of each change that may have an intermittent defect.
  */
 final class VerdictAdvisor {
@@ -36,10 +36,12 @@ final class VerdictAdvisor {
     /** Returns whether the evidence suffices to fail {@code head}, once a failed build's assumptions hold. */
     boolean isRejectable(Head head, long nowMs) {
         PlannerParameters parameters = context.parameters();
+        double share = head.belief.findFailingTest() == null ? 1 : parameters.namedTestRejectionShare();
         return 1 - head.belief.getVerdictRisk()
-                <= (context.costs().isLate(head, nowMs)
-                        ? parameters.maxLateFalseRejectionProbability()
-                        : parameters.maxFalseRejectionProbability());
+                <= share
+                        * (context.costs().isLate(head, nowMs)
+                                ? parameters.maxLateFalseRejectionProbability()
+                                : parameters.maxFalseRejectionProbability());
     }
 
     void scheduleCheck(Head head) {
@@ -64,7 +66,7 @@ final class VerdictAdvisor {
     List<Command> proposeCommands(long nowMs) {
         if (!headsWithoutCapacity.isEmpty() && PassRequirement.hasCapacity(context.queue())) {
             for (Head head : headsWithoutCapacity) {
-                PassRequirement.initializePassCount(head, context.queue());
+                PassRequirement.initializePassCount(head, context.getAllowance());
                 scheduleCheck(head);
             }
             headsWithoutCapacity.clear();
@@ -89,7 +91,7 @@ final class VerdictAdvisor {
         if (head.change.isFailureDeferred()) {
             return HoldRule.isHoldDue(head, context, nowMs) ? new Command.HoldSuspect(head.id) : null;
         }
-        if (head.rejectable && VerdictRules.findConfirmedFailure(head.change) != null) {
+        if (head.rejectable && Failures.isProposable(head.change)) {
             if (!head.urgent && context.costs().hasSlack(head, nowMs) && isInInformativeBuild(head)) {
                 return null;
             }

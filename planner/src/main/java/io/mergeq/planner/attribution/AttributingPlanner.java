@@ -1,10 +1,14 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.Planner;
+import io.mergeq.planner.SlotAllowance;
+import io.mergeq.planner.SlotDemand;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -31,9 +35,14 @@ public final class AttributingPlanner implements Planner {
     private long exclusiveSinceMs;
 
     public AttributingPlanner(QueueView queue, Planner policy) {
+        this(queue, policy, List.of());
+    }
+
+    /** {@code recentOutcomes} are the latest final changes, oldest first. */
+    public AttributingPlanner(QueueView queue, Planner policy, List<ChangeOutcome> recentOutcomes) {
         this.queue = queue;
         this.policy = policy;
-        this.attribution = new FailureAttribution(queue);
+        this.attribution = new FailureAttribution(queue, recentOutcomes);
     }
 
     @Override
@@ -63,9 +72,32 @@ public final class AttributingPlanner implements Planner {
         exclusiveRoundCount = 0;
         policy.setSlotAwaited(attribution.isSlotAwaited());
         List<Command> policyCommands = attribution.filterCommands(policy.planRound(nowMs));
-        return commands.isEmpty()
+        List<Command> releases = policy.verifiesChanges() ? List.of() : releaseUnverifiedChanges();
+        return commands.isEmpty() && releases.isEmpty()
                 ? policyCommands
-                : Stream.concat(commands.stream(), policyCommands.stream()).toList();
+                : Stream.of(commands, policyCommands, releases)
+                        .flatMap(List::stream)
+                        .toList();
+    }
+
+    /** Ends the holds for verification that another policy, or this one in an overload, has left. */
+    private List<Command> releaseUnverifiedChanges() {
+        List<PendingChange> changes =
+                queue.getMainline().streamHeldChanges(HoldReason.UNVERIFIED).toList();
+        return changes.stream().allMatch(change -> HoldRetries.hasHeldParent(queue, change))
+                ? List.of()
+                : List.of(new Command.ReleaseChanges(
+                        changes.stream().map(PendingChange::getId).toList()));
+    }
+
+    @Override
+    public void setAllowance(SlotAllowance allowance) {
+        policy.setAllowance(allowance);
+    }
+
+    @Override
+    public SlotDemand getDemand() {
+        return attribution.lacksSlot() ? policy.getDemand().withRoundAt(1) : policy.getDemand();
     }
 
     @Override

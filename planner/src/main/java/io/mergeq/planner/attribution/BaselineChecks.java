@@ -1,21 +1,28 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.attribution.AttributionCheck;
-import io.mergeq.core.attribution.AttributionCheck.Purpose;
-import io.mergeq.core.attribution.AttributionView;
-import io.mergeq.core.attribution.BuildFailure;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.AttributionCheck.Purpose;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.state.AttributionView;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.VerdictRules;
+import io.mergeq.planner.verdict.FailureAssessor;
+import io.mergeq.planner.verdict.Failures;
+import io.mergeq.planner.verdict.PassHistory;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,9 +49,12 @@ final class BaselineChecks implements Monitor {
     private record ChangeJob(PendingChange change, @Nullable String job) {}
 
     private final QueueView queue;
+    private final FailureAssessor assessor;
+    private final PassHistory passes;
     private final AttributionView attribution;
     private final FailureIndex failures;
     private final CheckFunder checks;
+    private final SingleSlotChecks singleSlotChecks;
     private final SlowdownMonitor slowdowns;
 
     /** Whether a failure may lack a check. */
@@ -53,14 +63,26 @@ final class BaselineChecks implements Monitor {
     /** Whether a running check may have become useless. */
     private boolean mayPreempt = true;
 
+    /** The check that covered each failure in the last search, which spares the next one a pass over all checks. */
+    private Map<BuildId, AttributionCheck> coveringChecks = new HashMap<>();
+
     private long lastFundedAtMs = Long.MIN_VALUE;
     private long nextReviewAtMs;
 
-    BaselineChecks(QueueView queue, FailureIndex failures, CheckFunder checks, SlowdownMonitor slowdowns) {
+    BaselineChecks(
+            QueueView queue,
+            FailureIndex failures,
+            CheckFunder checks,
+            SingleSlotChecks singleSlotChecks,
+            SlowdownMonitor slowdowns,
+            FailureAssessor assessor) {
         this.queue = queue;
+        this.assessor = assessor;
+        this.passes = assessor.getPasses();
         this.attribution = queue.getAttribution();
         this.failures = failures;
         this.checks = checks;
+        this.singleSlotChecks = singleSlotChecks;
         this.slowdowns = slowdowns;
     }
 
@@ -93,14 +115,14 @@ final class BaselineChecks implements Monitor {
         if (mayNeedCheck
                 && round.hasUnusedBudget()
                 && checks.isBelowLimit(Purpose.BASELINE)
-                && (hasSpareCapacity() || round.isDue(lastFundedAtMs + attribution.getShortIntervalMs()))) {
+                && (hasSpareCapacity() || round.isDue(lastFundedAtMs + passes.getShortIntervalMs()))) {
             fundCheck(round);
         }
         if (mayPreempt
                 && !attribution.getRunningChecks().isEmpty()
                 && (queue.getPendingChanges().isEmpty() || round.isDue(nextReviewAtMs))) {
             mayPreempt = preemptUselessChecks(round);
-            nextReviewAtMs = round.nowMs + Math.max(MIN_REVIEW_INTERVAL_MS, attribution.getShortIntervalMs());
+            nextReviewAtMs = round.nowMs + Math.max(MIN_REVIEW_INTERVAL_MS, passes.getShortIntervalMs());
         }
     }
 
@@ -150,30 +172,51 @@ final class BaselineChecks implements Monitor {
     }
 
     private boolean needsEvidence(PendingChange change) {
-        return !queue.getFailureConfirmation(change).isConfirmed() || slowdowns.awaitsUnsplitCheck(change);
+        return !assessor.getConfirmation(change).isConfirmed() || slowdowns.awaitsUnsplitCheck(change);
     }
 
     /** Returns the failures that may yet fail their change, and that the passed checks and {@code runningChecks} do not cover. */
     private List<UncheckedFailure> listUncheckedFailures(Collection<AttributionCheck> runningChecks) {
-        List<AttributionCheck> usableChecks = Stream.concat(
+        List<AttributionCheck> recentChecks = Stream.concat(
                         runningChecks.stream(), attribution.getPassedChecks().stream())
                 .toList();
         Map<ChangeJob, Boolean> lacksWorkerByJob = new HashMap<>();
         List<UncheckedFailure> unchecked = new ArrayList<>();
+        Set<AttributionCheck> recentCheckSet = Collections.newSetFromMap(new IdentityHashMap<>());
+        recentCheckSet.addAll(recentChecks);
+        Map<BuildId, AttributionCheck> previousChecks = coveringChecks;
+        coveringChecks = new HashMap<>();
         failures.streamFailures().forEach(failure -> {
             PendingChange change = failure.build().getHead();
             boolean lacksWorker = change.isFailureDeferred()
                     && lacksWorkerByJob.computeIfAbsent(
                             new ChangeJob(change, failure.getJob()),
-                            unused -> queue.getFailureConfirmation(change).lacksConfirmingWorker(failure.getJob()));
-            Collection<AttributionCheck> countedChecks = lacksWorker ? runningChecks : usableChecks;
-            if (countedChecks.stream().noneMatch(failure::isCoveredBy)
+                            unused -> assessor.getConfirmation(change).lacksConfirmingWorker(failure.getJob()));
+            AttributionCheck previous = previousChecks.get(failure.getId());
+            if (!lacksWorker
+                    && previous != null
+                    && (recentCheckSet.contains(previous)
+                            || change.getRetainedChecks().contains(previous))
+                    && failure.isCoveredBy(previous)) {
+                coveringChecks.put(failure.getId(), previous);
+                return;
+            }
+            List<AttributionCheck> usableChecks = change.getRetainedChecks().isEmpty()
+                    ? recentChecks
+                    : Stream.concat(change.getRetainedChecks().stream(), recentChecks.stream())
+                            .toList();
+            // A repeated check has only the first targets within the size limit, so the unchecked targets go first.
+            boolean repeatsCheck =
+                    lacksWorker && failure.listUncheckedTargets(usableChecks).isEmpty();
+            Collection<AttributionCheck> countedChecks = repeatsCheck ? runningChecks : usableChecks;
+            Optional<AttributionCheck> covering =
+                    countedChecks.stream().filter(failure::isCoveredBy).findFirst();
+            covering.ifPresent(check -> coveringChecks.put(failure.getId(), check));
+            if (covering.isEmpty()
                     && VerdictRules.findEligiblePass(change) == null
                     && (change.isFailureDeferred() || !isLossWithoutNeedOfCheck(failure, countedChecks))) {
                 boolean isUnsplit = isUnsplitCheckDue(failure);
-                List<String> targets = checks.maySplitChecks() && !isUnsplit
-                        ? failure.listUncheckedTargets(countedChecks)
-                        : failure.getTargets();
+                List<String> targets = isUnsplit ? failure.getTargets() : failure.listUncheckedTargets(countedChecks);
                 if (!targets.isEmpty()) {
                     unchecked.add(new UncheckedFailure(failure, targets, isUnsplit));
                 }
@@ -186,7 +229,8 @@ final class BaselineChecks implements Monitor {
     private boolean isUnsplitCheckDue(BuildFailure failure) {
         return slowdowns.needsUnsplitCheck(failure)
                 && (checks.fitsIntoOneCheck(failure.getTargets())
-                        || failure.listUncheckedTargets(attribution.getPassedChecks())
+                        || failure.listUncheckedTargets(attribution.listPassedChecks(
+                                        failure.build().getHead()))
                                 .isEmpty());
     }
 
@@ -196,10 +240,15 @@ final class BaselineChecks implements Monitor {
      */
     private boolean isLossWithoutNeedOfCheck(BuildFailure failure, Collection<AttributionCheck> usableChecks) {
         return !BuildFailure.hasFailedCommand(failure.build())
-                && (queue.getLedger().findSession(failure.build().getSpec().session()) == null
-                        || BuildFailure.listFailures(failure.build().getHead()).stream()
+                && (hasEndedSession(failure)
+                        || Failures.listFailures(failure.build().getHead()).stream()
                                 .anyMatch(other -> !BuildFailure.hasFailedCommand(other.build())
                                         && usableChecks.stream().anyMatch(other::isCoveredBy)));
+    }
+
+    private boolean hasEndedSession(BuildFailure failure) {
+        SessionId session = failure.build().getSpec().session();
+        return !session.equals(SessionId.NONE) && queue.getLedger().findSession(session) == null;
     }
 
     /** During an outage the failures are discarded, but the checks still show its extent. */
@@ -209,7 +258,7 @@ final class BaselineChecks implements Monitor {
         }
         List<UncheckedFailure> waiting = listUncheckedFailures(List.of());
         Optional<Build> oldestBuild = FailureIndex.streamRunningBuilds(queue).findFirst();
-        long maxAgeMs = MAX_ADVANCE_BUILD_DURATIONS * attribution.getMeanPassDurationMs();
+        long maxAgeMs = MAX_ADVANCE_BUILD_DURATIONS * passes.getMeanDurationMs();
         int previousCount = round.commands.size();
         for (AttributionCheck check : attribution.getRunningChecks()) {
             boolean mayCoverFutureFailure = round.nowMs - check.fundedAtMs() < maxAgeMs
@@ -219,9 +268,10 @@ final class BaselineChecks implements Monitor {
             if ((check.purpose() == Purpose.BASELINE || check.purpose() == Purpose.PERIODIC)
                     && !mayCoverFutureFailure
                     && isRunning(check)
+                    && !singleSlotChecks.isAwaited(check)
                     && waiting.stream()
                             .noneMatch(entry -> entry.failure.precedesCheck(check)
-                                    && check.coversPart(entry.targets, queue.getRulesVersion()))) {
+                                    && queue.getRules().evidenceRules().coversPart(check, entry.targets))) {
                 round.commands.add(new Command.PreemptBuild(check.build()));
             }
         }

@@ -1,13 +1,14 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.JobStatus;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.JobStatus;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.planner.verdict.PassHistory;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -45,7 +46,7 @@ final class BuildWindow {
 
         /** Null unless the build has failed. */
         @Nullable
-        Symptom symptom;
+        FailureKind failureKind;
 
         boolean isIndependent;
 
@@ -62,24 +63,26 @@ final class BuildWindow {
         }
     }
 
-    /** A change or a target that may have caused a failure with {@code symptom}. */
-    private record Cause(Symptom symptom, Object changeOrTarget) {}
+    /** A change or a target that may have caused a failure with {@code failureKind}. */
+    private record Cause(FailureKind failureKind, Object changeOrTarget) {}
 
     private final QueueView queue;
+    private final PassHistory passes;
     private final Map<BuildId, Sample> samples = new LinkedHashMap<>();
 
     /** The funding time of the latest independent failure that each cause explains, in order of insertion. */
     private final Map<Cause, Long> causeTimesMs = new LinkedHashMap<>();
 
-    private final Map<Symptom, Double> failureRates = new EnumMap<>(Symptom.class);
+    private final Map<FailureKind, Double> failureRates = new EnumMap<>(FailureKind.class);
     private long ratedBuildCount = PRIOR_BUILD_COUNT;
     private long longestDurationMs = MIN_BUILD_DURATION_MS;
     private boolean hasLatestCheckFailed;
 
     /** The queue retains no passes of landed changes, so only the failures after the latest pass are a fair sample. */
-    BuildWindow(QueueView queue, FailureIndex failures) {
+    BuildWindow(QueueView queue, FailureIndex failures, PassHistory passes) {
         this.queue = queue;
-        long lastPassAtMs = queue.getAttribution().getLastPassFundedAtMs();
+        this.passes = passes;
+        long lastPassAtMs = passes.getLastFundedAtMs();
         List<BuildFailure> recentFailures = failures.streamFailures()
                 .filter(failure -> failure.build().getSpec().fundedAtMs() > lastPassAtMs)
                 .toList();
@@ -96,21 +99,23 @@ final class BuildWindow {
     /** Returns the samples of the builds that need {@code job}, except those in which another job failed. */
     List<Sample> listJobSamples(String job) {
         return samples.values().stream()
-                .filter(sample -> sample.symptom == null ? sample.jobs.contains(job) : job.equals(sample.spec.job()))
+                .filter(sample ->
+                        sample.failureKind == null ? sample.jobs.contains(job) : job.equals(sample.spec.job()))
                 .toList();
     }
 
-    /** Returns the usual share of the builds that are independent failures with {@code symptom}. */
-    double getFailureRate(Symptom symptom) {
-        return failureRates.getOrDefault(symptom, PRIOR_FAILURE_RATE);
+    /** Returns the usual share of the builds that are independent failures with {@code failureKind}. */
+    double getFailureRate(FailureKind failureKind) {
+        return failureRates.getOrDefault(failureKind, PRIOR_FAILURE_RATE);
     }
 
     /**
-     * Returns whether defects usually have {@code symptom}, as failures without a target do where builds name none. A few wide
+     * Returns whether defects usually have {@code failureKind}, as failures without a target do where builds name none. A few wide
      * defects then look like an outage, and only a failed check tells them apart.
      */
-    boolean isSymptomOfDefects(Symptom symptom) {
-        return symptom == Symptom.NAMED_TARGET || getFailureRate(symptom) > 2 * getFailureRate(Symptom.NAMED_TARGET);
+    boolean isTypicalOfDefects(FailureKind failureKind) {
+        return failureKind == FailureKind.NAMED_TARGET
+                || getFailureRate(failureKind) > 2 * getFailureRate(FailureKind.NAMED_TARGET);
     }
 
     void addBuild(Build build) {
@@ -140,20 +145,20 @@ final class BuildWindow {
         if (failure == null) {
             return false;
         }
-        Symptom symptom = Symptom.of(build);
-        sample.symptom = symptom;
+        FailureKind failureKind = FailureKind.of(build);
+        sample.failureKind = failureKind;
         sample.targets = failure.getTargets();
         sample.isIndependent = !sample.isCheck()
                 && (hasLatestCheckFailed
                         || BuildFailure.countDiscardedFailures(build.getHead()) < MAX_UNCHECKED_DISCARDS)
-                && claimCauses(listCauses(failure, symptom), sample.spec.fundedAtMs());
+                && claimCauses(listCauses(failure, failureKind), sample.spec.fundedAtMs());
         return sample.isIndependent || sample.isCheck();
     }
 
     void removeFailuresOf(String workerKey) {
         samples.values()
                 .removeIf(sample ->
-                        sample.symptom != null && sample.spec.getWorkerKey().equals(workerKey));
+                        sample.failureKind != null && sample.spec.getWorkerKey().equals(workerKey));
     }
 
     /** Lets the changes that failed in an outage be evidence of the next one. */
@@ -183,16 +188,16 @@ final class BuildWindow {
 
     private void updateRates(Sample sample) {
         ratedBuildCount++;
-        for (Symptom symptom : Symptom.values()) {
-            double observed = sample.isIndependent && sample.symptom == symptom ? 1 : 0;
-            double rate = getFailureRate(symptom);
-            failureRates.put(symptom, rate + (observed - rate) / Math.min(ratedBuildCount, RATE_WINDOW_BUILDS));
+        for (FailureKind failureKind : FailureKind.values()) {
+            double observed = sample.isIndependent && sample.failureKind == failureKind ? 1 : 0;
+            double rate = getFailureRate(failureKind);
+            failureRates.put(failureKind, rate + (observed - rate) / Math.min(ratedBuildCount, RATE_WINDOW_BUILDS));
         }
     }
 
-    private static List<Cause> listCauses(BuildFailure failure, Symptom symptom) {
+    private static List<Cause> listCauses(BuildFailure failure, FailureKind failureKind) {
         return Stream.<Object>concat(FailureSuspects.listSuspects(failure).stream(), failure.namedTargets().stream())
-                .map(cause -> new Cause(symptom, cause))
+                .map(cause -> new Cause(failureKind, cause))
                 .toList();
     }
 
@@ -211,7 +216,7 @@ final class BuildWindow {
     }
 
     private long getBuildDurationMs() {
-        long meanMs = queue.getAttribution().getMeanPassDurationMs();
+        long meanMs = passes.getMeanDurationMs();
         return meanMs == 0 ? longestDurationMs : Math.max(MIN_BUILD_DURATION_MS, meanMs);
     }
 

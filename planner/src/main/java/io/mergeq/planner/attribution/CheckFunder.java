@@ -1,18 +1,16 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.attribution.AttributionCheck;
-import io.mergeq.core.attribution.AttributionCheck.Purpose;
 import io.mergeq.core.command.AttributionCommand;
-import io.mergeq.core.ledger.JobLedger;
-import io.mergeq.core.ledger.JobStatus;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.TargetSet;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.AttributionCheck.Purpose;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.JobStatus;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.TargetSet;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.JobLedger;
+import io.mergeq.core.state.QueueView;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -42,11 +40,13 @@ final class CheckFunder {
     private final QueueView queue;
     private final CheckSizeLimit sizeLimit;
     private final WorkerMonitor workers;
+    private final SingleSlotChecks singleSlotChecks;
 
-    CheckFunder(QueueView queue, CheckSizeLimit sizeLimit, WorkerMonitor workers) {
+    CheckFunder(QueueView queue, CheckSizeLimit sizeLimit, WorkerMonitor workers, SingleSlotChecks singleSlotChecks) {
         this.sizeLimit = sizeLimit;
         this.queue = queue;
         this.workers = workers;
+        this.singleSlotChecks = singleSlotChecks;
     }
 
     /** Returns when the next check is due of a fault that began at {@code sinceMs} and last failed one at {@code failedAtMs}. */
@@ -62,25 +62,16 @@ final class CheckFunder {
         return Math.max(1, purpose == Purpose.BASELINE ? baselineLimit : baselineLimit / BASELINES_PER_OTHER_CHECK);
     }
 
-    /** Omits a check that waits for a job without a worker, so that it delays no other. */
+    /** Omits a check that waits for a job without a worker, so that it delays no other, and those with a limit of their own. */
     List<AttributionCheck> listRunningChecks(Purpose purpose) {
         return queue.getAttribution().getRunningChecks().stream()
-                .filter(check -> check.purpose() == purpose && !isStalled(check))
+                .filter(check -> check.purpose() == purpose && !isStalled(check) && !singleSlotChecks.isAwaited(check))
                 .toList();
-    }
-
-    /** Returns whether the state machine adds up checks that each build a part of the targets in question. */
-    boolean maySplitChecks() {
-        return queue.getRulesVersion() >= RulesVersion.V4;
     }
 
     /** Returns the first of {@code targets} that one check of {@code job} can build, or with null one check of all their jobs. */
     List<String> selectTargets(Collection<String> targets, @Nullable String job) {
-        if (!maySplitChecks()) {
-            return targets.size() > CheckSizeLimit.MAX_TARGET_COUNT
-                    ? List.of(ChangeSpec.ALL_TARGETS)
-                    : TargetSet.of(List.copyOf(targets)).toList();
-        }
+
         JobLedger jobs = queue.getLedger().getJobs();
         List<RequiredJob> blockedJobs = jobs.getRequiredJobs().stream()
                 .filter(required -> job == null && !jobs.hasWorker(required))
@@ -149,8 +140,7 @@ final class CheckFunder {
         List<JobStatus> statuses = Objects.requireNonNull(queue.getLedger().findChargedBuild(check.build()))
                 .getRecord()
                 .jobs();
-        return maySplitChecks()
-                && statuses.stream().noneMatch(JobStatus::isRunning)
+        return statuses.stream().noneMatch(JobStatus::isRunning)
                 && statuses.stream()
                         .filter(JobStatus::isWaiting)
                         .flatMap(status -> Stream.ofNullable(jobs.findJob(status.name())))

@@ -1,13 +1,14 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.attribution.AttributionView;
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.state.AttributionView;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.planner.verdict.PassHistory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class CheckSizeLimit implements Monitor {
     private static final int LONG_CHECK_BUILD_DURATIONS = 2;
 
     private final QueueView queue;
+    private final PassHistory passes;
     private final AttributionView attribution;
     private int targetCount = MAX_TARGET_COUNT;
     private long timeoutMs;
@@ -34,8 +36,9 @@ final class CheckSizeLimit implements Monitor {
 
     private BuildId repeatedTimeoutId = BuildId.UNKNOWN;
 
-    CheckSizeLimit(QueueView queue) {
+    CheckSizeLimit(QueueView queue, PassHistory passes) {
         this.queue = queue;
+        this.passes = passes;
         this.attribution = queue.getAttribution();
     }
 
@@ -54,7 +57,7 @@ final class CheckSizeLimit implements Monitor {
             return;
         }
         BuildRecord record = build.getRecord();
-        List<String> targets = build.getHead().getSpec().targets();
+        List<String> targets = build.getTargets();
         if (record.result() == BuildResult.PASSED) {
             hasLatestCheckTimedOut &= targets.size() == 1 && timedOutCheck != null;
             timedOutCheck = null;
@@ -76,14 +79,13 @@ final class CheckSizeLimit implements Monitor {
 
     private boolean repeatsCheck(Build check, Build earlierCheck) {
         String workerName = earlierCheck.getSpec().workerName();
-        return check.getHead().getSpec().targets().stream()
-                        .allMatch(earlierCheck.getHead().getSpec()::listsTarget)
+        return check.getTargets().stream().allMatch(earlierCheck::listsTarget)
                 && (!check.getSpec().workerName().equals(workerName)
                         || !queue.getLedger().hasActiveWorker(check.getSpec().job(), name -> !name.equals(workerName)));
     }
 
     private boolean mayHaveTimedOut(BuildRecord check, List<String> targets) {
-        long meanDurationMs = attribution.getMeanPassDurationMs();
+        long meanDurationMs = passes.getMeanDurationMs();
         return check.isTimeout()
                 || (check.cancelReason() == null
                         && meanDurationMs > 0

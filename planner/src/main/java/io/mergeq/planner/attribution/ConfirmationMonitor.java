@@ -1,16 +1,19 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.attribution.FailureConfirmation;
 import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.FailureConfirmation;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.planner.verdict.FailureAssessor;
+import io.mergeq.planner.verdict.PassHistory;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +25,8 @@ final class ConfirmationMonitor implements Monitor {
     private static final long MIN_REVIEW_INTERVAL_MS = 1_000;
 
     private final QueueView queue;
+    private final FailureAssessor assessor;
+    private final PassHistory passes;
     private final SlowdownMonitor slowdowns;
     private final TrialMonitor trials;
 
@@ -37,8 +42,10 @@ final class ConfirmationMonitor implements Monitor {
     /** The evidence also depends on other changes' builds and on the workers, which is not worth tracking. */
     private long nextReviewAtMs;
 
-    ConfirmationMonitor(QueueView queue, SlowdownMonitor slowdowns, TrialMonitor trials) {
+    ConfirmationMonitor(QueueView queue, SlowdownMonitor slowdowns, TrialMonitor trials, FailureAssessor assessor) {
         this.queue = queue;
+        this.assessor = assessor;
+        this.passes = assessor.getPasses();
         this.slowdowns = slowdowns;
         this.trials = trials;
         queue.getPendingChanges().stream()
@@ -75,14 +82,13 @@ final class ConfirmationMonitor implements Monitor {
     public void proposeCommands(Round round) {
         if (!deferredIds.isEmpty() && round.isDue(nextReviewAtMs)) {
             staleIds.addAll(deferredIds);
-            nextReviewAtMs = round.nowMs
-                    + Math.max(MIN_REVIEW_INTERVAL_MS, queue.getAttribution().getShortIntervalMs());
+            nextReviewAtMs = round.nowMs + Math.max(MIN_REVIEW_INTERVAL_MS, passes.getShortIntervalMs());
             round.isDue(nextReviewAtMs);
         }
         for (ChangeId id : List.copyOf(staleIds)) {
             reviewChange(round, id);
         }
-        for (Iterator<ChangeId> ids = waitingIds.iterator(); ids.hasNext() && hasFreeSlot(round); ) {
+        for (Iterator<ChangeId> ids = waitingIds.iterator(); ids.hasNext() && round.hasFreeSlot(); ) {
             if (!fundConfirmation(round, ids.next())) {
                 ids.remove();
             }
@@ -93,13 +99,17 @@ final class ConfirmationMonitor implements Monitor {
         PendingChange change = queue.findPendingChange(id);
         if (change == null || !change.isFailureDeferred()) {
             removeChange(id);
-        } else if (queue.getFailureConfirmation(change).isReviewDue()) {
+            return;
+        }
+        FailureConfirmation confirmation = assessor.getConfirmation(change);
+        Command command = confirmation.findDueCommand();
+        if (command != null) {
             if (slowdowns.awaitsUnsplitCheck(change)) {
                 staleIds.remove(id);
             } else if (!slowdowns.isHoldDue(change)) {
-                round.commands.add(new AttributionCommand.ReviewFailure(id));
+                round.commands.add(command);
             } else if (!trials.needsChange(change)) {
-                round.commands.add(new AttributionCommand.HoldForMainline(id));
+                round.commands.add(confirmation.createSlowdownHold());
             }
             waitingIds.remove(id);
         } else {
@@ -114,8 +124,11 @@ final class ConfirmationMonitor implements Monitor {
         if (change == null || !change.isFailureDeferred()) {
             return false;
         }
+        if (fundHedge(round, change)) {
+            return true;
+        }
         FailureConfirmation.ConfirmingWorkers workers =
-                queue.getFailureConfirmation(change).findConfirmingWorkers();
+                assessor.getConfirmation(change).findConfirmingWorkers();
         if (workers == null) {
             return false;
         }
@@ -130,6 +143,37 @@ final class ConfirmationMonitor implements Monitor {
         return true;
     }
 
+    /**
+     * A flaky test needs many failures, for which the dependents would wait one after another. Returns whether {@code change} needs a
+     * further hedge.
+     */
+    private boolean fundHedge(Round round, PendingChange change) {
+        List<Build> confirmations =
+                change.getRunningBuilds().stream().filter(Build::isConfirmation).toList();
+        if (confirmations.isEmpty()
+                || confirmations.stream()
+                                .filter(build -> build.getKind() == BuildKind.HEDGE)
+                                .count()
+                        >= queue.getMaxHedgeCount()
+                || change.hasDependencies()
+                || !assessor.decidesFailures()
+                || queue.getLedger().isFundingPaused()) {
+            return false;
+        }
+        BuildFailure failure = assessor.findPossibleFlake(change);
+        if (failure == null
+                || change.getDependents().isEmpty()
+                || queue.getAttribution().hasMainlineFaultOn(failure.getTargets())) {
+            return false;
+        }
+        SessionId session = round.reserveSlot(failure.getJob(), List.of(name -> true));
+        if (session != null) {
+            round.commands.add(new AttributionCommand.FundConfirmation(
+                    change.getId(), session, failure.getJob(), List.of(), /* isHedge= */ true));
+        }
+        return true;
+    }
+
     /** A build that was funded before the check confirms nothing. If its change hangs, it keeps that path for a whole timeout. */
     private boolean delaysConfirmation(Build build) {
         long ageMs = queue.getTimeMs() - build.getSpec().fundedAtMs();
@@ -137,10 +181,6 @@ final class ConfirmationMonitor implements Monitor {
                 && build.getHead().getConclusiveBuilds().stream()
                         .map(Build::getRecord)
                         .anyMatch(record -> record.isTimeout() && 2 * ageMs < record.getDurationMs());
-    }
-
-    private boolean hasFreeSlot(Round round) {
-        return queue.getLedger().getFreeSlotCount() > 0 && round.hasUnusedBudget();
     }
 
     private void removeChange(ChangeId id) {

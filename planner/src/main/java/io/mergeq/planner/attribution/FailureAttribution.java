@@ -1,15 +1,18 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.Transition;
-import io.mergeq.core.attribution.BuildFailure;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.Planner;
+import io.mergeq.planner.verdict.FailureAssessor;
+import io.mergeq.planner.verdict.PassHistory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,19 +25,28 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FailureAttribution {
     private final QueueView queue;
+    private final FailureAssessor assessor;
     private final Map<BuildId, Build> chargedBuilds = new HashMap<>();
     private List<Monitor> monitors = List.of();
     private @Nullable TrialMonitor trials;
     private long nextRoundAtMs = Long.MAX_VALUE;
     private boolean isSlotAwaited;
+    private boolean lacksSlot;
 
     /** Rebuilds everything from {@code queue}, which may be in any state. */
     public FailureAttribution(QueueView queue) {
+        this(queue, List.of());
+    }
+
+    /** Also relearns the flaky tests from {@code recentOutcomes}. */
+    FailureAttribution(QueueView queue, List<ChangeOutcome> recentOutcomes) {
         this.queue = queue;
+        this.assessor = new FailureAssessor(queue, recentOutcomes);
         createMonitors();
     }
 
     public void observeTransition(Transition transition) {
+        assessor.observeTransition(transition);
         if (monitors.isEmpty()) {
             createMonitors();
             return;
@@ -67,6 +79,7 @@ public final class FailureAttribution {
         }
         nextRoundAtMs = round.commands.isEmpty() ? round.getNextRoundAtMs() : nowMs;
         isSlotAwaited = round.isSlotAwaited;
+        lacksSlot = round.lacksSlot;
         return round.commands;
     }
 
@@ -84,6 +97,11 @@ public final class FailureAttribution {
         return isSlotAwaited;
     }
 
+    /** Returns whether the latest round found no slot for a check or a confirming build. */
+    boolean lacksSlot() {
+        return lacksSlot;
+    }
+
     long getNextRoundAtMs() {
         return nextRoundAtMs;
     }
@@ -93,26 +111,39 @@ public final class FailureAttribution {
         if (queue.getRulesVersion() < RulesVersion.V3) {
             return;
         }
+        PassHistory passes = assessor.getPasses();
         FailureIndex failures = new FailureIndex(queue);
-        OutageMonitor outages = new OutageMonitor(queue, failures);
+        OutageMonitor outages = new OutageMonitor(queue, failures, passes);
         WorkerMonitor workers = new WorkerMonitor(queue, failures);
-        CheckSizeLimit sizeLimit = new CheckSizeLimit(queue);
-        CheckFunder checks = new CheckFunder(queue, sizeLimit, workers);
-        SlowdownMonitor slowdowns = new SlowdownMonitor(queue);
+        CheckSizeLimit sizeLimit = new CheckSizeLimit(queue, passes);
+        SingleSlotChecks singleSlotChecks = new SingleSlotChecks(queue, sizeLimit, workers);
+        CheckFunder checks = new CheckFunder(queue, sizeLimit, workers, singleSlotChecks);
+        SlowdownMonitor slowdowns = new SlowdownMonitor(queue, assessor);
+        FlakeHistory flakes = new FlakeHistory(queue, assessor.getFlakeRule());
+        FaultScope scope = new FaultScope(queue);
+        OvertakingMonitor overtaking = new OvertakingMonitor(queue, passes, scope);
         trials = new TrialMonitor(queue);
         monitors = List.of(
                 failures,
+                new TestQuarantineMonitor(queue, failures),
                 sizeLimit,
+                flakes,
+                scope,
                 slowdowns,
                 outages,
+                new FailureBurstMonitor(failures),
                 workers,
-                new MainlineMonitor(queue, failures, outages, trials, sizeLimit),
-                new RecoveryChecks(queue, outages, checks),
-                new HoldRetries(queue, checks),
-                new ConfirmationMonitor(queue, slowdowns, trials),
+                new MainlineMonitor(queue, failures, outages, trials, sizeLimit, flakes, overtaking, passes),
+                overtaking,
+                new RecoveryChecks(queue, outages, checks, flakes, overtaking, passes),
+                new HoldRetries(queue, checks, passes),
+                new FailureLimitMonitor(queue, assessor),
+                new CheckRetention(queue, failures, assessor),
+                new ConfirmationMonitor(queue, slowdowns, trials, assessor),
                 trials,
-                new BaselineChecks(queue, failures, checks, slowdowns),
-                new AdvanceChecks(queue, checks));
+                singleSlotChecks,
+                new BaselineChecks(queue, failures, checks, singleSlotChecks, slowdowns, assessor),
+                new AdvanceChecks(queue, checks, passes));
         queue.getLedger().getChargedBuilds().forEach(build -> chargedBuilds.put(build.getId(), build));
     }
 

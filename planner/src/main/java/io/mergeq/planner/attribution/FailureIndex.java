@@ -1,15 +1,18 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.attribution.BuildFailure;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.planner.verdict.Failures;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +32,7 @@ final class FailureIndex implements Monitor {
     @Override
     public void observeResult(Build build, @Nullable BuildFailure failure) {
         if (build.getRecord().result() != BuildResult.PASSED) {
-            addIfFailing(build.getHead());
+            build.getMembers().forEach(this::addIfFailing);
         }
     }
 
@@ -40,9 +43,13 @@ final class FailureIndex implements Monitor {
         }
     }
 
+    Collection<PendingChange> getChanges() {
+        return Collections.unmodifiableCollection(changes.values());
+    }
+
     /** Returns the failures that still count. */
     Stream<BuildFailure> streamFailures() {
-        return changes.values().stream().flatMap(change -> BuildFailure.listFailures(change).stream());
+        return changes.values().stream().flatMap(change -> Failures.listFailures(change).stream());
     }
 
     /** Proposes to discard the failures that {@code filter} selects, and returns whether there are any. */
@@ -60,16 +67,18 @@ final class FailureIndex implements Monitor {
         return !idsByHead.isEmpty();
     }
 
-    /** Returns the running builds of pending changes. */
+    /** Returns the running builds of pending changes, without groups. */
     static Stream<Build> streamRunningBuilds(QueueView queue) {
         return queue.getLedger().getChargedBuilds().stream()
                 .filter(build -> build.getRecord().state() == BuildState.RUNNING
+                        && !build.isCheck()
+                        && !build.isGroup()
                         && queue.findPendingChange(build.getSpec().head()) == build.getHead());
     }
 
     private void addIfFailing(PendingChange change) {
         if (!changes.containsKey(change.getId())
-                && !BuildFailure.listFailures(change).isEmpty()) {
+                && !Failures.listFailures(change).isEmpty()) {
             changes.put(change.getId(), change);
         }
     }

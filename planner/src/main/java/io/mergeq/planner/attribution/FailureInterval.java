@@ -1,6 +1,6 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
 import java.util.Set;
 
 /**
@@ -8,10 +8,10 @@ import java.util.Set;
  *
  * @param passCount the builds in between that passed, or ran much longer than the failures
  * @param isOpen whether no later build has done so
- * @param lastDoomedBuild the end of the part in which a running build is certain enough to fail that it is best restarted
+ * @param lastAffectedBuild the end of the part in which a running build is certain enough to fail that it is best restarted
  */
 record FailureInterval(
-        Symptom symptom,
+        FailureKind failureKind,
         BuildId firstBuild,
         BuildWindow.Sample lastFailure,
         int failureCount,
@@ -20,7 +20,7 @@ record FailureInterval(
         Set<String> failedWorkers,
         long meanDurationMs,
         boolean isOpen,
-        BuildId lastDoomedBuild) {
+        BuildId lastAffectedBuild) {
     /** The start of an outage is not exact, so a few passes may fall into it. */
     private static final int MIN_FAILURES_PER_PASS = 20;
 

@@ -1,10 +1,10 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.TargetSet;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.TargetSet;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.VerdictRules;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,8 +17,7 @@ final class FailureSuspects {
         Stream<PendingChange> dependencies = failure.build().getIncludedDependencies().stream()
                 .filter(dependency -> VerdictRules.findEligiblePass(dependency) == null
                         && TargetSet.intersectsSorted(dependency.getSpec().targets(), failure.getTargets()));
-        return Stream.concat(Stream.of(failure.build().getHead()), dependencies)
-                .map(PendingChange::getId)
+        return Stream.concat(Stream.of(failure.build().getSpec().head()), dependencies.map(PendingChange::getId))
                 .toList();
     }
 }

@@ -1,23 +1,24 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.attribution.AttributionCheck;
-import io.mergeq.core.attribution.AttributionView;
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.attribution.Fault;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.JobLedger;
-import io.mergeq.core.mainline.HoldReason;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ContainedChanges;
-import io.mergeq.core.queue.HoldHistory;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.PrerequisiteTrial;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Fault;
+import io.mergeq.core.model.HoldHistory;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.state.AttributionView;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.Containers;
+import io.mergeq.core.state.JobLedger;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.VerdictRules;
+import io.mergeq.planner.verdict.PassHistory;
+import io.mergeq.planner.verdict.PrerequisiteTrial;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,6 +44,7 @@ final class HoldRetries implements Monitor {
     private static final int MAX_CONCURRENT_RETRIES = 4;
 
     private final QueueView queue;
+    private final PassHistory passes;
     private final AttributionView attribution;
     private final CheckFunder checks;
     private long reviewedAtMs = Long.MIN_VALUE;
@@ -51,8 +53,9 @@ final class HoldRetries implements Monitor {
     /** The last build that was funded before the broken targets were last modified. */
     private long lastOutdatedBuildId;
 
-    HoldRetries(QueueView queue, CheckFunder checks) {
+    HoldRetries(QueueView queue, CheckFunder checks, PassHistory passes) {
         this.queue = queue;
+        this.passes = passes;
         this.attribution = queue.getAttribution();
         this.checks = checks;
     }
@@ -72,19 +75,26 @@ final class HoldRetries implements Monitor {
 
     @Override
     public void proposeCommands(Round round) {
-        if (queue.getRulesVersion() < RulesVersion.V4
-                || !round.isDue(Math.max(nextRetryAtMs, reviewedAtMs + MIN_REVIEW_INTERVAL_MS))) {
+        if (!round.isDue(Math.max(nextRetryAtMs, reviewedAtMs + MIN_REVIEW_INTERVAL_MS))) {
             return;
         }
         nextRetryAtMs = Long.MAX_VALUE;
-        List<PendingChange> heldChanges = queue.getMainline().getHeldChanges();
-        if (heldChanges.stream().allMatch(HoldRetries::isHeldForOtherChange)) {
+        if (Stream.of(HoldReason.values())
+                .filter(reason -> !endsByItself(reason))
+                .flatMap(queue.getMainline()::streamHeldChanges)
+                .allMatch(PendingChange::isUnconfirmed)) {
             return;
         }
+        List<PendingChange> heldChanges = queue.getMainline().getHeldChanges().stream()
+                .filter(change -> !change.isUnconfirmed())
+                .toList();
         reviewedAtMs = round.nowMs;
+        if (retryUrgentChanges(round, heldChanges)) {
+            return;
+        }
         if (queue.getLedger().getBudget() == 0
                 || queue.getLedger().isFundingPaused()
-                || queue.getLedger().streamActiveSessions().findAny().isEmpty()) {
+                || !queue.getLedger().hasExecutor()) {
             return;
         }
         long repairDelayMs = isRepairPossible() ? Math.min(MAX_DELAY_MS, REPAIR_DELAY_FACTOR * getFirstDelayMs()) : 0;
@@ -112,6 +122,28 @@ final class HoldRetries implements Monitor {
         round.isDue(nextRetryAtMs);
     }
 
+    /** Releases the urgent changes that wait for containers. Such a change is held again if it cannot move ahead of those. */
+    private boolean retryUrgentChanges(Round round, List<PendingChange> heldChanges) {
+        List<PendingChange> urgentChanges =
+                heldChanges.stream().filter(PendingChange::isUrgent).toList();
+        int commandCount = round.commands.size();
+        for (PendingChange change : heldChanges) {
+            if (queue.getRulesVersion() < RulesVersion.V5
+                    || change.getHoldReason() != HoldReason.CONTAINED
+                    || hasHeldParent(queue, change)
+                    || urgentChanges.stream().noneMatch(urgent -> isInStackOf(urgent, change))) {
+                continue;
+            }
+            HoldHistory history = change.getHoldHistory();
+            long retryAtMs = history.heldAtMs() + (history.retryCount() == 0 ? 0 : MIN_DELAY_MS);
+            nextRetryAtMs = Math.min(nextRetryAtMs, retryAtMs);
+            if (round.isDue(retryAtMs)) {
+                round.commands.add(new AttributionCommand.RetryHeldChange(change.getId()));
+            }
+        }
+        return round.commands.size() > commandCount;
+    }
+
     /** A change that waits for few others is released behind them, for a {@link PrerequisiteTrial}. */
     private Stream<PendingChange> streamRetriedChanges(PendingChange change) {
         List<PendingChange> awaitedChanges = change.getHoldHistory().listAllAwaitedChanges().stream()
@@ -122,24 +154,23 @@ final class HoldRetries implements Monitor {
                 && !awaitedChanges.isEmpty()
                 && PrerequisiteTrial.isPossible(change, awaitedChanges.size())
                 && awaitedChanges.stream()
-                        .allMatch(
-                                other -> other.getHoldReason() == HoldReason.MAINLINE_BROKEN && !hasHeldParent(other));
+                        .allMatch(other ->
+                                other.getHoldReason() == HoldReason.MAINLINE_BROKEN && !hasHeldParent(queue, other));
         return Stream.concat(isTrial ? awaitedChanges.stream() : Stream.empty(), Stream.of(change));
     }
 
-    private boolean hasHeldParent(PendingChange change) {
+    static boolean hasHeldParent(QueueView queue, PendingChange change) {
         ChangeId parentId = change.getSpec().parent();
         PendingChange parent = parentId == null ? null : queue.findUndecidedChange(parentId);
         return parent != null && parent.getHoldReason() != null;
     }
 
-    private static boolean isHeldForOtherChange(PendingChange change) {
-        HoldReason reason = Objects.requireNonNull(change.getHoldReason());
-        return reason.isCausedBySuspect() || reason == HoldReason.PARENT_HELD;
+    private static boolean endsByItself(HoldReason reason) {
+        return reason.isCausedBySuspect() || reason == HoldReason.PARENT_HELD || reason.isPlannerHold();
     }
 
     private long getFirstDelayMs() {
-        return Math.max(MIN_DELAY_MS, FIRST_DELAY_BUILD_DURATIONS * attribution.getMeanPassDurationMs());
+        return Math.max(MIN_DELAY_MS, FIRST_DELAY_BUILD_DURATIONS * passes.getMeanDurationMs());
     }
 
     /** Returns whether a possible fix is in the queue, or has reached the mainline since the latest failed check. */
@@ -153,7 +184,7 @@ final class HoldRetries implements Monitor {
     }
 
     private long computeRetryAtMs(PendingChange change) {
-        if (hasHeldParent(change)) {
+        if (hasHeldParent(queue, change)) {
             return Long.MAX_VALUE;
         }
         HoldHistory history = change.getHoldHistory();
@@ -169,12 +200,13 @@ final class HoldRetries implements Monitor {
             case MAINLINE_REWRITTEN, MAINLINE_UNVERIFIED -> isAwaitingPushCheck(change) ? Long.MAX_VALUE : retryAtMs;
             case REWRITE_CONFLICT -> history.heldAtMs() + AttributionCommand.RetryHeldChange.REWRITE_CONFLICT_DELAY_MS;
             case CONTAINED -> {
-                if (!ContainedChanges.areContainersHeld(queue, change) || !mayEndOtherHolds(change)) {
+                if (!Containers.areContainersHeld(queue, change) || !mayEndOtherHolds(change)) {
                     yield Long.MAX_VALUE;
                 }
                 yield history.retryCount() == 0 ? history.heldAtMs() : retryAtMs;
             }
-            case SUSPECTED, PARENT_HELD, GRAPH_EXTENDED -> Long.MAX_VALUE;
+            case SUSPECTED, PARENT_HELD, GRAPH_EXTENDED, UNCONFIRMED, COMMIT_MISSING, UNVERIFIED, DEFERRED ->
+                Long.MAX_VALUE;
         };
     }
 

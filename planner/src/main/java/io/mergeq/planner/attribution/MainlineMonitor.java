@@ -1,25 +1,24 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.attribution.AttributionCheck;
-import io.mergeq.core.attribution.AttributionCheck.Purpose;
-import io.mergeq.core.attribution.AttributionView;
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.attribution.FailedCheck;
-import io.mergeq.core.attribution.Fault;
-import io.mergeq.core.attribution.LostBuilds;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.TargetSet;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.AttributionCheck.Purpose;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailedCheck;
+import io.mergeq.core.model.Fault;
+import io.mergeq.core.model.TargetSet;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.AttributionView;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.VerdictRules;
+import io.mergeq.planner.verdict.PassHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,11 +33,14 @@ import org.jspecify.annotations.Nullable;
  * discarded.
  */
 final class MainlineMonitor implements Monitor {
-    /** One failed check is a breakage if the builds of this many changes name its failed targets too. */
+    /** One failed check is a breakage if the builds of this many changes name its failed targets too, unless those are flaky. */
     private static final int CORROBORATING_CHANGE_COUNT = 3;
 
     /** A change with one failure may be the fix, with a flake. */
     private static final int FAILURES_PER_HOLD = 2;
+
+    /** A hold and its return delay a long queue by about this many build durations. */
+    private static final int LONG_QUEUE_HOLD_DELAY_BUILDS = 3;
 
     private final QueueView queue;
     private final AttributionView attribution;
@@ -46,6 +48,9 @@ final class MainlineMonitor implements Monitor {
     private final OutageMonitor outages;
     private final TrialMonitor trials;
     private final CheckSizeLimit sizeLimit;
+    private final FlakeHistory flakes;
+    private final OvertakingMonitor overtaking;
+    private final PassHistory passes;
     private boolean mayHold = true;
     private boolean isHoldPostponed;
 
@@ -57,13 +62,19 @@ final class MainlineMonitor implements Monitor {
             FailureIndex failures,
             OutageMonitor outages,
             TrialMonitor trials,
-            CheckSizeLimit sizeLimit) {
+            CheckSizeLimit sizeLimit,
+            FlakeHistory flakes,
+            OvertakingMonitor overtaking,
+            PassHistory passes) {
         this.queue = queue;
         this.attribution = queue.getAttribution();
         this.failures = failures;
         this.outages = outages;
         this.trials = trials;
         this.sizeLimit = sizeLimit;
+        this.flakes = flakes;
+        this.overtaking = overtaking;
+        this.passes = passes;
     }
 
     @Override
@@ -80,13 +91,14 @@ final class MainlineMonitor implements Monitor {
     @Override
     public void proposeCommands(Round round) {
         for (FailedCheck failure : attribution.getFailedChecks()) {
-            if (isEvidence(failure)) {
+            if (isEvidence(failure) && !isProbableFlake(failure)) {
                 Fault previous = attribution.getMainlineFault();
                 if (previous == null) {
                     firstFailedCheck = failure.check().build();
-                } else if (queue.getRulesVersion() >= RulesVersion.V4) {
+                } else {
                     discardBuildsBefore(round, failure.check(), listDroppedTargets(previous, failure));
                 }
+                overtaking.proposeFixes(round, failure);
                 round.commands.add(new AttributionCommand.DeclareMainlineFault(
                         failure.check().build(), isBreakage(failure)));
                 mayHold = true;
@@ -97,7 +109,7 @@ final class MainlineMonitor implements Monitor {
         if ((fault == null && attribution.getDirectPushes().isEmpty()) || verifyMainline(round, fault)) {
             return;
         }
-        if (mayHold && fault != null) {
+        if (mayHold && fault != null && isHoldWorthwhile(round, fault)) {
             mayHold = attribution.hasBreakageOn(fault.targets()) && holdChanges(round, fault);
         }
     }
@@ -125,18 +137,34 @@ final class MainlineMonitor implements Monitor {
                         .containsKey(WorkerSession.createWorkerKey(check.workerName(), check.job()));
     }
 
+    /** The failure or the direct push that called for the check stays unchecked, and so gets another one. */
+    private boolean isProbableFlake(FailedCheck failure) {
+        return !attribution.hasMainlineFaultOn(failure.getTargets())
+                && flakes.isExplainedByFlakyTests(failure.getTargets());
+    }
+
     private boolean isBreakage(FailedCheck failure) {
         TargetSet pushedTargets = findLaterPushedTargets(failure.check().build());
-        return !failure.getTargets().stream().allMatch(pushedTargets::coversTarget)
-                && (attribution.hasMainlineFaultOn(failure.getTargets())
-                        || sizeLimit.isRepeatedTimeout(failure.check().build())
-                        || failures.streamFailures()
-                                        .filter(other -> TargetSet.intersectsSorted(
-                                                failure.namedTargets(), other.namedTargets()))
-                                        .map(other -> other.build().getHead())
-                                        .distinct()
-                                        .count()
-                                >= CORROBORATING_CHANGE_COUNT);
+        if (failure.getTargets().stream().allMatch(pushedTargets::coversTarget)) {
+            return false;
+        }
+        return (attribution.hasMainlineFaultOn(failure.getTargets())
+                        && flakes.countMissingChecks(
+                                        failure.getTargets(),
+                                        !failure.namedTargets().isEmpty())
+                                == 0)
+                || sizeLimit.isRepeatedTimeout(failure.check().build())
+                || isCorroborated(
+                        failure.namedTargets().stream().filter(flakes::isStable).toList());
+    }
+
+    private boolean isCorroborated(List<String> namedTargets) {
+        return failures.streamFailures()
+                        .filter(other -> TargetSet.intersectsSorted(namedTargets, other.namedTargets()))
+                        .map(other -> other.build().getHead())
+                        .distinct()
+                        .count()
+                >= CORROBORATING_CHANGE_COUNT;
     }
 
     /** Returns the targets that a direct push after {@code check} may have repaired. */
@@ -151,15 +179,17 @@ final class MainlineMonitor implements Monitor {
     /** The discards precede the verification, because the fault is what keeps those failures from failing a change. */
     private boolean verifyMainline(Round round, @Nullable Fault fault) {
         for (AttributionCheck check : attribution.getPassedChecks()) {
-            boolean reducesFault = fault != null && fault.isReducedBy(check, queue);
+            boolean reducesFault =
+                    fault != null && queue.getRules().evidenceRules().reducesFault(check, fault, queue);
             if (fault != null && reducesFault) {
                 List<String> targets =
                         fault.targets().stream().filter(check::coversTarget).toList();
                 discardBuildsBefore(round, check, targets);
+                overtaking.proposeShortReturns(round, fault);
             }
             if (reducesFault
                     || attribution.getDirectPushes().stream()
-                            .anyMatch(push -> push.isReducedBy(check, queue.getRulesVersion()))) {
+                            .anyMatch(push -> queue.getRules().evidenceRules().reducesPush(check, push))) {
                 round.commands.add(new AttributionCommand.VerifyMainline(check.build()));
                 return true;
             }
@@ -184,6 +214,17 @@ final class MainlineMonitor implements Monitor {
                 && TargetSet.intersectsSorted(faultTargets, change.listInputTargets());
     }
 
+    /**
+     * In a long queue, the return of a held change discards so many builds that it is cheaper to wait out a short breakage. One that a
+     * direct push has caused does not end by itself. See journal/order-of-acceptance.md.
+     */
+    private boolean isHoldWorthwhile(Round round, Fault fault) {
+        return queue.getPendingChanges().size() < OvertakingMonitor.MIN_LONG_QUEUE_LENGTH
+                || attribution.getDirectPushes().stream()
+                        .anyMatch(push -> TargetSet.intersectsSorted(push.targets(), fault.targets()))
+                || round.isDue(fault.sinceMs() + LONG_QUEUE_HOLD_DELAY_BUILDS * passes.getMeanDurationMs());
+    }
+
     /** In an outage a hold helps no change. Returns whether there is a change to hold. */
     private boolean holdChanges(Round round, Fault fault) {
         if (outages.explainsFailure(fault.build())) {
@@ -194,9 +235,9 @@ final class MainlineMonitor implements Monitor {
         }
         Stream<PendingChange> failingChanges = failures
                 .streamFailures()
-                .filter(failure ->
-                        (BuildFailure.hasFailedCommand(failure.build()) || LostBuilds.isAttributable(failure.build()))
-                                && attribution.hasBreakageOn(failure.getTargets()))
+                .filter(failure -> (BuildFailure.hasFailedCommand(failure.build())
+                                || BuildFailure.isAttributableLoss(failure.build()))
+                        && attribution.hasBreakageOn(failure.getTargets()))
                 .collect(Collectors.groupingBy(failure -> failure.build().getHead()))
                 .entrySet()
                 .stream()

@@ -1,8 +1,8 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.attribution.BuildFailure;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,17 +1,18 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.attribution.AttributionView;
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.attribution.Fault;
-import io.mergeq.core.attribution.Outage;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.Fault;
+import io.mergeq.core.model.Outage;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.AttributionView;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.planner.verdict.PassHistory;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -37,9 +38,10 @@ final class OutageMonitor implements Monitor {
     private static final int MIN_PAUSE_DURATION_RATIO = 4;
 
     /** While only some builds fail, this many failures of one change are more likely due to a defect. */
-    private static final int MAX_PARTIAL_DISCARDS = 8;
+    static final int MAX_PARTIAL_DISCARDS = 8;
 
     private final QueueView queue;
+    private final PassHistory passes;
     private final AttributionView attribution;
     private final FailureIndex failures;
     private final BuildWindow window;
@@ -48,11 +50,12 @@ final class OutageMonitor implements Monitor {
     private boolean isStale = true;
     private long nextScanAtMs = Long.MAX_VALUE;
 
-    OutageMonitor(QueueView queue, FailureIndex failures) {
+    OutageMonitor(QueueView queue, FailureIndex failures, PassHistory passes) {
         this.queue = queue;
+        this.passes = passes;
         this.attribution = queue.getAttribution();
         this.failures = failures;
-        this.window = new BuildWindow(queue, failures);
+        this.window = new BuildWindow(queue, failures, passes);
     }
 
     /** Returns whether an outage that is not yet left to {@link MainlineMonitor} explains the failure of {@code build}. */
@@ -70,7 +73,7 @@ final class OutageMonitor implements Monitor {
             return null;
         }
         return window.getSamples().stream()
-                .filter(sample -> sample.symptom != null
+                .filter(sample -> sample.failureKind != null
                         && !sample.isCheck()
                         && !outage.build().isAfter(sample.spec.id()))
                 .findFirst()
@@ -140,12 +143,12 @@ final class OutageMonitor implements Monitor {
 
     private List<FailureInterval> scanSamples(Collection<BuildWindow.Sample> samples, long nowMs) {
         List<FailureInterval> foundIntervals = new ArrayList<>();
-        for (Symptom symptom : Symptom.values()) {
+        for (FailureKind failureKind : FailureKind.values()) {
             OutageScan scan = new OutageScan(
-                    symptom,
-                    window.getFailureRate(symptom),
-                    window.isSymptomOfDefects(symptom),
-                    attribution.getShortIntervalMs(),
+                    failureKind,
+                    window.getFailureRate(failureKind),
+                    window.isTypicalOfDefects(failureKind),
+                    passes.getShortIntervalMs(),
                     nowMs);
             foundIntervals.addAll(scan.findIntervals(samples));
             nextScanAtMs = Math.min(nextScanAtMs, scan.getNextSurvivalAtMs());
@@ -159,7 +162,7 @@ final class OutageMonitor implements Monitor {
             if (interval.isOpen() && (isConfirmedByChecks(interval) || hasHitMostWorkers(interval))) {
                 Outage outage = current != null ? current : new Outage(nowMs, interval.firstBuild(), false);
                 boolean failsQuickly =
-                        MIN_PAUSE_DURATION_RATIO * interval.meanDurationMs() < attribution.getMeanPassDurationMs();
+                        MIN_PAUSE_DURATION_RATIO * interval.meanDurationMs() < passes.getMeanDurationMs();
                 return withPause(outage, isConfirmedByChecks(interval) && failsQuickly, nowMs);
             }
         }
@@ -174,7 +177,7 @@ final class OutageMonitor implements Monitor {
                                 && !(interval.isOpen() && interval.isTotal()))
                 || window.getSamples().stream()
                         .anyMatch(sample -> !sample.isRunning
-                                && sample.symptom == null
+                                && sample.failureKind == null
                                 && sample.spec.id().isAfter(outage.build()));
     }
 
@@ -203,11 +206,11 @@ final class OutageMonitor implements Monitor {
                 .map(BuildFailure::build)
                 .filter(build -> handled.stream().anyMatch(interval -> isFailedBy(build, interval))
                         || isFailedByEndedJobOutage(build));
-        Stream<Build> doomedBuilds = FailureIndex.streamRunningBuilds(queue)
+        Stream<Build> affectedBuilds = FailureIndex.streamRunningBuilds(queue)
                 .filter(build -> handled.stream()
                         .anyMatch(interval -> interval.containsBuild(build.getId())
-                                && interval.lastDoomedBuild().isAfter(build.getId())));
-        return FailureIndex.discardBuilds(round, Stream.concat(failedBuilds, doomedBuilds));
+                                && interval.lastAffectedBuild().isAfter(build.getId())));
+        return FailureIndex.discardBuilds(round, Stream.concat(failedBuilds, affectedBuilds));
     }
 
     private boolean isFailedByEndedJobOutage(Build build) {
@@ -221,7 +224,7 @@ final class OutageMonitor implements Monitor {
 
     private static boolean isFailedBy(Build build, FailureInterval interval) {
         return interval.containsBuild(build.getId())
-                && Symptom.of(build) == interval.symptom()
+                && FailureKind.of(build) == interval.failureKind()
                 && BuildFailure.countDiscardedFailures(build.getHead()) < getMaxDiscardCount(interval);
     }
 
@@ -242,6 +245,6 @@ final class OutageMonitor implements Monitor {
     }
 
     private long getDeadlineMs(Outage outage) {
-        return outage.sinceMs() + MAX_BUILD_DURATIONS * attribution.getMeanPassDurationMs();
+        return outage.sinceMs() + MAX_BUILD_DURATIONS * passes.getMeanDurationMs();
     }
 }

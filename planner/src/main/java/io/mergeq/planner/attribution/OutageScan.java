@@ -1,7 +1,7 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.planner.verdict.Failures;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Finds the outages with one symptom among the builds of a {@link BuildWindow}. It reads them in funding order, not in the order
+ * Finds the outages of one kind of failure among the builds of a {@link BuildWindow}. It reads them in funding order, not in the order
  * of their results, so it also finds an outage that ended before its first build failed.
  *
  * <p>It is a cumulative sum test. An independent failure adds the logarithm of the ratio of its probability in an outage to its
@@ -42,7 +42,7 @@ final class OutageScan {
 
     private static final int MAX_RUNNING_IN_PREFIX = 2;
 
-    private final Symptom symptom;
+    private final FailureKind failureKind;
     private final double failureRate;
     private final boolean needsFailedCheck;
     private final long minSurvivalMs;
@@ -50,8 +50,8 @@ final class OutageScan {
     private final List<FailureInterval> intervals = new ArrayList<>();
     private long nextSurvivalAtMs = Long.MAX_VALUE;
 
-    OutageScan(Symptom symptom, double failureRate, boolean needsFailedCheck, long minSurvivalMs, long nowMs) {
-        this.symptom = symptom;
+    OutageScan(FailureKind failureKind, double failureRate, boolean needsFailedCheck, long minSurvivalMs, long nowMs) {
+        this.failureKind = failureKind;
         this.failureRate = Math.min(OUTAGE_FAILURE_RATE, Math.max(MIN_FAILURE_RATE, failureRate));
         this.needsFailedCheck = needsFailedCheck;
         this.minSurvivalMs = minSurvivalMs;
@@ -61,10 +61,10 @@ final class OutageScan {
     List<FailureInterval> findIntervals(Collection<BuildWindow.Sample> samples) {
         Run run = null;
         for (BuildWindow.Sample sample : samples) {
-            if (sample.symptom == symptom) {
+            if (sample.failureKind == failureKind) {
                 run = run == null ? new Run(sample) : run;
                 run.addFailure(sample);
-            } else if (run != null && sample.symptom == null && !run.addOtherBuild(sample)) {
+            } else if (run != null && sample.failureKind == null && !run.addOtherBuild(sample)) {
                 run.finish();
                 run = null;
             }
@@ -85,7 +85,7 @@ final class OutageScan {
         private final BuildId firstBuild;
         private final Set<String> failedWorkers = new HashSet<>();
         private BuildWindow.Sample lastFailure;
-        private BuildId lastDoomedBuild = BuildId.UNKNOWN;
+        private BuildId lastAffectedBuild = BuildId.UNKNOWN;
         private double score;
         private double peakScore;
         private int buildCount;
@@ -121,7 +121,7 @@ final class OutageScan {
                 trailingPassCount = 0;
                 // A defect's failure after the end of the outage must not condemn the builds before it.
                 if (failure.isCheck() || failureRate <= RARE_FAILURE_RATE) {
-                    lastDoomedBuild = failure.spec.id();
+                    lastAffectedBuild = failure.spec.id();
                 }
             }
         }
@@ -130,7 +130,7 @@ final class OutageScan {
         boolean addOtherBuild(BuildWindow.Sample sample) {
             buildCount++;
             long survivalAtMs = sample.spec.fundedAtMs()
-                    + Math.max(minSurvivalMs, BuildFailure.MAX_DURATION_RATIO * totalDurationMs / failureCount);
+                    + Math.max(minSurvivalMs, Failures.MAX_DURATION_RATIO * totalDurationMs / failureCount);
             if (sample.isRunning && nowMs < survivalAtMs) {
                 runningCountInPrefix += buildCount <= PREFIX_LENGTH ? 1 : 0;
                 if (peakScore < THRESHOLD) {
@@ -152,9 +152,9 @@ final class OutageScan {
             }
             boolean isOpen = trailingPassCount == 0;
             boolean isPrefixFinished = buildCount >= PREFIX_LENGTH && runningCountInPrefix <= MAX_RUNNING_IN_PREFIX;
-            BuildId doomedBuild = isOpen ? lastDoomedBuild : lastFailure.spec.id();
+            BuildId affectedBuild = isOpen ? lastAffectedBuild : lastFailure.spec.id();
             intervals.add(new FailureInterval(
-                    symptom,
+                    failureKind,
                     firstBuild,
                     lastFailure,
                     failureCount,
@@ -163,7 +163,7 @@ final class OutageScan {
                     failedWorkers,
                     totalDurationMs / failureCount,
                     isOpen,
-                    isTotal() && isPrefixFinished ? doomedBuild : BuildId.UNKNOWN));
+                    isTotal() && isPrefixFinished ? affectedBuild : BuildId.UNKNOWN));
         }
 
         private boolean isTotal() {

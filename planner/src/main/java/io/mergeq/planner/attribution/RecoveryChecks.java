@@ -1,26 +1,29 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.attribution.AttributionCheck;
-import io.mergeq.core.attribution.AttributionCheck.Purpose;
-import io.mergeq.core.attribution.AttributionView;
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.attribution.DirectPush;
-import io.mergeq.core.attribution.Fault;
 import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.RetryOrder;
-import io.mergeq.core.queue.TargetSet;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.AttributionCheck.Purpose;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.DirectPush;
+import io.mergeq.core.model.Fault;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.TargetSet;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.AttributionView;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.VerdictRules;
+import io.mergeq.planner.verdict.FixEvidence;
+import io.mergeq.planner.verdict.PassHistory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,12 +37,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Funds the checks that end a fault of the mainline, an outage or a quarantine, and those that verify direct pushes. */
 final class RecoveryChecks implements Monitor {
+    private static final int CONCURRENT_CHECKS_PER_FAILURE = 2;
     private static final long MAX_FULL_CHECK_DELAY_MS = 24 * 3_600_000;
 
     private final QueueView queue;
+    private final PassHistory passes;
     private final AttributionView attribution;
     private final OutageMonitor outages;
     private final CheckFunder checks;
+    private final FlakeHistory flakes;
+    private final OvertakingMonitor overtaking;
 
     /** When the latest test of each quarantined worker ended. */
     private final Map<String, Long> testEndTimesMs = new HashMap<>();
@@ -63,21 +70,32 @@ final class RecoveryChecks implements Monitor {
 
     private long nextFullCheckAtMs = Long.MIN_VALUE;
 
-    /** The last build that was funded before the targets of the fault were last modified. */
+    /** The last build that was funded before the targets of the fault were last modified, or a test was quarantined. */
     private long lastOutdatedBuildId;
 
-    RecoveryChecks(QueueView queue, OutageMonitor outages, CheckFunder checks) {
+    RecoveryChecks(
+            QueueView queue,
+            OutageMonitor outages,
+            CheckFunder checks,
+            FlakeHistory flakes,
+            OvertakingMonitor overtaking,
+            PassHistory passes) {
         this.queue = queue;
+        this.passes = passes;
         this.attribution = queue.getAttribution();
         this.outages = outages;
         this.checks = checks;
+        this.flakes = flakes;
+        this.overtaking = overtaking;
     }
 
     @Override
     public void observeResult(Build build, @Nullable BuildFailure failure) {
-        ChangeSpec check = build.getHead().getSpec();
-        if (build.getRecord().result() == BuildResult.PASSED && !check.affectsAllTargets()) {
-            passedTarget = check.targets().get(0);
+
+        if (build.getRecord().result() == BuildResult.PASSED
+                && !build.affectsAllTargets()
+                && !build.getSpec().skipsTargets()) {
+            passedTarget = build.getTargets().get(0);
         }
         if (build.getKind() != BuildKind.MAINLINE_CHECK) {
             return;
@@ -88,14 +106,14 @@ final class RecoveryChecks implements Monitor {
         } else if (failure != null) {
             checkFailedAtMs = queue.getTimeMs();
             failedWorkers.add(build.getSpec().workerName());
-            firstTargetIndex += check.targets().size();
+            firstTargetIndex += build.getTargets().size();
         }
-        if (check.affectsAllTargets() && build.getRecord().isTimeout()) {
+        if (build.affectsAllTargets() && build.getRecord().isTimeout()) {
             fullCheckDelayMs = Math.min(
                     MAX_FULL_CHECK_DELAY_MS,
                     Math.max(2 * fullCheckDelayMs, build.getRecord().getDurationMs()));
             nextFullCheckAtMs = queue.getTimeMs() + fullCheckDelayMs;
-        } else if (check.affectsAllTargets() && build.getRecord().result() == BuildResult.PASSED) {
+        } else if (build.affectsAllTargets() && build.getRecord().result() == BuildResult.PASSED) {
             fullCheckDelayMs = 0;
         }
         if (failure != null) {
@@ -107,7 +125,9 @@ final class RecoveryChecks implements Monitor {
     public void observeEvent(QueueEvent event) {
         if (event instanceof AttributionEvent.WorkerReinstated reinstated) {
             testEndTimesMs.remove(reinstated.workerName());
-        } else if (attribution.hasMainlineFaultOn(listModifiedTargets(event))) {
+        } else if (attribution.hasMainlineFaultOn(listModifiedTargets(event))
+                || (event instanceof QueueEvent.ControlApplied applied
+                        && applied.control() instanceof Control.QuarantineTest)) {
             lastOutdatedBuildId = queue.getLastBuildId();
             checkFailedAtMs = Long.MIN_VALUE;
         }
@@ -139,7 +159,7 @@ final class RecoveryChecks implements Monitor {
                 && !round.isDue(pausedUntilMs)) {
             return;
         }
-        if (fault != null && isRecoveryCheckDue(round, fault)) {
+        if (fault != null && (needsConcurrentCheck(fault) || isRecoveryCheckDue(round, fault))) {
             checkFault(round, fault);
         }
         if (!attribution.getDirectPushes().isEmpty()) {
@@ -155,7 +175,7 @@ final class RecoveryChecks implements Monitor {
         if (!queue.getLedger().hasActiveWorker(fault.job(), name -> !failedWorkers.contains(name))) {
             failedWorkers.retainAll(Set.of(fault.workerName()));
         }
-        if (passedTarget != null && Fault.isObsolete(queue)) {
+        if (passedTarget != null && queue.isMainlineFaultObsolete()) {
             checks.fundCheck(round, Purpose.RECOVERY, List.of(passedTarget), fault.trigger(), null, Set.of());
             return;
         }
@@ -163,7 +183,7 @@ final class RecoveryChecks implements Monitor {
         Collections.rotate(targets, -firstTargetIndex);
         Set<String> avoidedWorkers = failedWorkers;
         for (PendingChange change : queue.getPendingChanges()) {
-            if (RetryOrder.isCheckDue(change)) {
+            if (VerdictRules.isCheckDue(change)) {
                 List<String> inputTargets = change.listInputTargets();
                 if (TargetSet.intersectsSorted(inputTargets, targets)) {
                     targets.removeIf(target -> !TargetSet.intersectsSorted(inputTargets, List.of(target)));
@@ -171,7 +191,7 @@ final class RecoveryChecks implements Monitor {
                 avoidedWorkers = queue.getLedger()
                         .streamActiveSessions()
                         .map(WorkerSession::workerName)
-                        .filter(RetryOrder.findCheckingWorkers(queue, change, fault.job())
+                        .filter(FixEvidence.findCheckingWorkers(queue, change, fault.job())
                                 .negate())
                         .collect(Collectors.toSet());
                 break;
@@ -180,21 +200,38 @@ final class RecoveryChecks implements Monitor {
         checks.fundCheck(round, Purpose.RECOVERY, targets, fault.trigger(), fault.job(), avoidedWorkers);
     }
 
-    /** While changes are held, the checks overlap, so that one starts soon after the recovery. */
+    /** While changes are held, the checks overlap, so that one starts soon after the recovery. The backoff is minimal while a pass awaits one. */
     private boolean isRecoveryCheckDue(Round round, Fault fault) {
+        long backoffStartMs = overtaking.isCheckAwaited() ? checkFailedAtMs : fault.sinceMs();
         if (!checks.isBelowLimit(Purpose.RECOVERY)
                 || (checkFailedAtMs >= fault.sinceMs()
-                        && !round.isDue(CheckFunder.computeRetryAtMs(fault.sinceMs(), checkFailedAtMs)))) {
+                        && !round.isDue(CheckFunder.computeRetryAtMs(backoffStartMs, checkFailedAtMs)))) {
             return false;
         }
-        long intervalMs = attribution.getMeanPassDurationMs() / checks.getLimit(Purpose.RECOVERY);
+        long intervalMs = passes.getMeanDurationMs() / checks.getLimit(Purpose.RECOVERY);
         return checks.listRunningChecks(Purpose.RECOVERY).stream()
-                .filter(check ->
-                        fault.isReducedBy(check, queue) && check.build().value() > lastOutdatedBuildId)
+                .filter(check -> queue.getRules().evidenceRules().reducesFault(check, fault, queue)
+                        && check.build().value() > lastOutdatedBuildId)
                 .reduce((earlier, later) -> later)
                 .map(check -> round.isDue(check.fundedAtMs() + intervalMs)
                         && !queue.getMainline().getHeldChanges().isEmpty())
                 .orElse(true);
+    }
+
+    /**
+     * The checks that tell a breakage from flakes run concurrently, so that a long series takes few build durations. Their number grows
+     * with the series, because most series on a flaky target end soon.
+     */
+    private boolean needsConcurrentCheck(Fault fault) {
+        if (queue.getMainline().getBreakage() != null
+                || attribution.getOutage() != null
+                || queue.getLedger().getFreeSlotCount() <= 1) {
+            return false;
+        }
+        int checkCount = Math.min(
+                CONCURRENT_CHECKS_PER_FAILURE * flakes.countFailedChecks(fault.targets()),
+                flakes.countMissingChecks(fault.targets(), /* isNamed= */ false));
+        return checkCount > 1 && checks.listRunningChecks(Purpose.RECOVERY).size() < checkCount;
     }
 
     /** The targets of a fault wait until it is cleared. */
@@ -204,14 +241,11 @@ final class RecoveryChecks implements Monitor {
         }
         TargetSet targets = new TargetSet();
         for (DirectPush push : attribution.getDirectPushes()) {
-            if (checks.maySplitChecks()) {
-                targets.addAll(push.targets().stream()
-                        .filter(target -> !attribution.hasMainlineFaultOn(List.of(target))
-                                && (!target.equals(ChangeSpec.ALL_TARGETS) || round.isDue(nextFullCheckAtMs)))
-                        .toList());
-            } else if (!attribution.hasMainlineFaultOn(push.targets())) {
-                targets.addAll(push.targets());
-            }
+
+            targets.addAll(push.targets().stream()
+                    .filter(target -> !attribution.hasMainlineFaultOn(List.of(target))
+                            && (!target.equals(ChangeSpec.ALL_TARGETS) || round.isDue(nextFullCheckAtMs)))
+                    .toList());
         }
         if (!targets.isEmpty()) {
             checks.fundCheck(round, Purpose.DIRECT_PUSH, targets.toList(), ChangeId.MAINLINE, null, Set.of());

@@ -1,10 +1,10 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.attribution.Fault;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.model.Fault;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.SlotLedger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +18,9 @@ final class Round {
 
     /** Whether a monitor found the workers of a required job busy. */
     boolean isSlotAwaited;
+
+    /** Whether a monitor needs a slot that it did not get. */
+    boolean lacksSlot;
 
     private final SlotLedger ledger;
     private final List<SessionId> reservedSlots = new ArrayList<>();
@@ -40,8 +43,17 @@ final class Round {
         return dueAtMs <= nowMs;
     }
 
+    /** Returns whether a slot is free for a build that needs one. */
+    boolean hasFreeSlot() {
+        lacksSlot |= ledger.getFreeSlotCount() == 0;
+        return ledger.getFreeSlotCount() > 0 && hasUnusedBudget();
+    }
+
+    /** Returns whether the budget allows a build that needs a slot. */
     boolean hasUnusedBudget() {
-        return ledger.countUnusedBudget() > reservedSlots.size();
+        boolean hasUnusedBudget = ledger.countUnusedBudget() > reservedSlots.size();
+        lacksSlot |= !hasUnusedBudget;
+        return hasUnusedBudget;
     }
 
     /** Reserves a slot as {@link SlotLedger#findPreferredSession} chooses it, or returns null. */
@@ -50,6 +62,7 @@ final class Round {
         SessionId session = hasUnusedBudget()
                 ? reserveSlotOf(ledger.findPreferredSession(job, preferredWorkers, this::hasFreeSlot))
                 : null;
+
         isSlotAwaited |= session == null && job != null && ledger.hasActiveWorker(job, name -> true);
         return session;
     }
@@ -57,18 +70,20 @@ final class Round {
     /** Reserves a slot of the quarantined worker of {@code fault}, or returns null. */
     @Nullable
     SessionId reserveTestSlot(Fault fault) {
-        return reserveSlotOf(ledger.streamTestSessions(fault.workerName())
-                .filter(session -> hasUnusedBudget() && hasFreeSlot(session) && ledger.hasLabels(session, fault.job()))
+        return reserveSlotOf(ledger.getCluster()
+                .streamTestSessions(fault.workerName())
+                .filter(session -> hasUnusedBudget() && hasFreeSlot(session) && ledger.canRunJob(session, fault.job()))
                 .findFirst()
                 .orElse(null));
     }
 
     private boolean hasFreeSlot(WorkerSession session) {
-        return ledger.countFreeSlots(session) > Collections.frequency(reservedSlots, session.id());
+        return ledger.getCluster().countFreeSlots(session) > Collections.frequency(reservedSlots, session.id());
     }
 
     private @Nullable SessionId reserveSlotOf(@Nullable WorkerSession session) {
         if (session == null) {
+            lacksSlot = true;
             return null;
         }
         reservedSlots.add(session.id());

@@ -1,14 +1,14 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.planner.verdict.FailureAssessor;
+import io.mergeq.planner.verdict.Failures;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +33,7 @@ final class SlowdownMonitor implements Monitor {
     private record Pass(BuildId build, long durationMs) {}
 
     private final QueueView queue;
+    private final FailureAssessor assessor;
     private final Map<String, Pass> fastestPassesByTarget = new HashMap<>();
 
     private final Queue<Build> timedOutChecks = new ArrayDeque<>();
@@ -42,28 +43,29 @@ final class SlowdownMonitor implements Monitor {
 
     private int maxPassedTargetCount;
 
-    SlowdownMonitor(QueueView queue) {
+    SlowdownMonitor(QueueView queue, FailureAssessor assessor) {
         this.queue = queue;
+        this.assessor = assessor;
         this.passesKnownAtMs = queue.getLastBuildId() == 0 ? Long.MIN_VALUE : queue.getTimeMs() + MAX_SLOWDOWN_MS;
     }
 
     @Override
     public void observeResult(Build build, @Nullable BuildFailure failure) {
-        if (build.getRecord().result() == BuildResult.PASSED) {
+        if (build.getRecord().result() == BuildResult.PASSED && !build.getSpec().skipsTargets()) {
             if (fastestPassesByTarget.size() > MAX_TARGET_COUNT) {
                 fastestPassesByTarget.clear();
             }
-            ChangeSpec spec = build.getHead().getSpec();
+
             Pass pass = new Pass(build.getId(), build.getRecord().getDurationMs());
-            for (String target : spec.targets()) {
+            for (String target : build.getTargets()) {
                 fastestPassesByTarget.merge(
                         target, pass, (old, latest) -> latest.durationMs < old.durationMs ? latest : old);
             }
             maxPassedTargetCount = Math.max(
                     maxPassedTargetCount,
-                    spec.affectsAllTargets()
+                    build.affectsAllTargets()
                             ? Integer.MAX_VALUE
-                            : spec.targets().size());
+                            : build.getTargets().size());
         } else if (build.getKind() == BuildKind.MAINLINE_CHECK
                 && build.getRecord().isTimeout()) {
             timedOutChecks.add(build);
@@ -76,31 +78,30 @@ final class SlowdownMonitor implements Monitor {
     /** Returns whether {@code failure} is a timeout of several targets, and no check shows that the mainline has it too. */
     boolean needsUnsplitCheck(BuildFailure failure) {
         int targetCount = failure.getTargets().size();
-        if (queue.getRulesVersion() < RulesVersion.V4
-                || !failure.build().getRecord().isTimeout()
+        if (!failure.build().getRecord().isTimeout()
                 || targetCount == 1
                 || targetCount > CheckSizeLimit.MAX_TARGET_COUNT) {
             return false;
         }
         Set<String> targets = Set.copyOf(failure.getTargets());
-        List<BuildFailure> failures = BuildFailure.listFailures(failure.build().getHead());
+        List<BuildFailure> failures = Failures.listFailures(failure.build().getHead());
         return timedOutChecks.stream()
                 .noneMatch(check -> Objects.equals(check.getSpec().job(), failure.getJob())
                         && failures.stream().anyMatch(other -> check.getId().isAfter(other.getId()))
-                        && targets.containsAll(check.getHead().getSpec().targets()));
+                        && targets.containsAll(check.getTargets()));
     }
 
     /** Returns whether {@code change}, whose failure is confirmed, must neither fail nor be held before such a check has ended. */
     boolean awaitsUnsplitCheck(PendingChange change) {
-        return queue.getFailureConfirmation(change).mayBeSlowdown()
-                && BuildFailure.listFailures(change).stream()
+        return assessor.getConfirmation(change).mayBeSlowdown()
+                && Failures.listFailures(change).stream()
                         .filter(failure -> failure.build().getRecord().isTimeout())
                         .allMatch(this::needsUnsplitCheck);
     }
 
     /** Returns whether {@code change}, whose failure is confirmed, must be held instead. */
     boolean isHoldDue(PendingChange change) {
-        if (!queue.getFailureConfirmation(change).mayBeSlowdown()) {
+        if (!assessor.getConfirmation(change).mayBeSlowdown()) {
             return false;
         }
         long startMs = change.getHoldHistory().slowdownStartMs();

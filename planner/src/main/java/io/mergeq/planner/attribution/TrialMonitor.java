@@ -1,20 +1,20 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.attribution.BuildFailure;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.JobLedger;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.PrerequisiteTrial;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.JobLedger;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.planner.verdict.PrerequisiteTrial;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -29,7 +29,7 @@ final class TrialMonitor implements Monitor {
     /** The {@code combination} of {@code prerequisites} with which {@code change} is built next. */
     private record Trial(PendingChange change, List<PendingChange> prerequisites, Set<ChangeId> combination) {
         boolean hasBuild(Build build) {
-            return build.getHead() == change
+            return build.getMembers().contains(change)
                     && build.getKind() != BuildKind.PROBE
                     && build.getIncludedDependencies().stream()
                             .map(PendingChange::getId)

@@ -1,22 +1,22 @@
 package io.mergeq.planner.attribution;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.attribution.AttributionView;
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.attribution.Fault;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.CancelReason;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Fault;
+import io.mergeq.core.model.StopReason;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.AttributionView;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.SlotLedger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -96,8 +96,7 @@ final class WorkerMonitor implements Monitor {
         BuildRecord record = build.getRecord();
         return record.result() == BuildResult.LOST
                 && record.cancelReason() == null
-                && !Objects.requireNonNull(record.completion()).report().isWorkerShutdown()
-                && !record.completion().report().equals(BuildReport.SESSION_END)
+                && Objects.requireNonNull(record.completion()).report().stopReason() == StopReason.NONE
                 && queue.getLedger().findSession(record.spec().session()) != null;
     }
 
@@ -121,7 +120,8 @@ final class WorkerMonitor implements Monitor {
                 recordPass(build.getSpec().workerName());
             }
             // A change that this pass has landed still lists its builds.
-            build.getHead().getBuilds().stream()
+            build.getMembers().stream()
+                    .flatMap(member -> member.getBuilds().stream())
                     .filter(earlier -> isWorkerError(queue, earlier)
                             || (BuildFailure.hasFailedCommand(earlier)
                                     && earlier.getRecord().cancelReason() != CancelReason.INVALIDATED))
@@ -263,12 +263,13 @@ final class WorkerMonitor implements Monitor {
 
     /** Returns whether the head of {@code failure} has failed alike on another worker, which does no worse than most. */
     private boolean isRepeatedElsewhere(BuildFailure failure) {
-        return failure.build().getHead().getConclusiveBuilds().stream()
+        return failure.build().getMembers().stream()
+                .flatMap(member -> member.getConclusiveBuilds().stream())
                 .filter(BuildFailure::hasFailedCommand)
                 .map(BuildFailure::of)
                 .filter(other -> !other.getWorkerName().equals(failure.getWorkerName())
                         && Objects.equals(other.getJob(), failure.getJob())
-                        && other.hasSameSymptom(failure)
+                        && other.hasCommonFailedTarget(failure)
                         && !attribution.getQuarantines().containsKey(other.getWorkerKey()))
                 .anyMatch(other -> !streaks.containsKey(other.getWorkerKey()) || doMostOtherWorkersFail(failure));
     }

@@ -1,11 +1,11 @@
 package io.mergeq.planner.baseline;
 
-import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.JobAdmission;
 import io.mergeq.planner.enumeration.CandidateHeap;
 import java.util.ArrayList;

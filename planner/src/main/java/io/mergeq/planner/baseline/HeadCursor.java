@@ -1,13 +1,13 @@
 package io.mergeq.planner.baseline;
 
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.MatchingFailure;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.MatchingFailure;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.VerdictRules;
 import io.mergeq.planner.enumeration.CandidateHeap;
 import io.mergeq.planner.enumeration.PathStream;
 import java.util.ArrayList;

@@ -1,14 +1,12 @@
 package io.mergeq.planner.baseline;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.JobAdmission;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.QueueEventDispatcher;
@@ -24,7 +22,7 @@ public final class QueueOrderPlanner implements Planner {
     private final QueueEventDispatcher dispatcher = new QueueEventDispatcher(new Observer());
     private final boolean speculates;
 
-    // Both are keyed by sequence.
+    // Both are keyed by rank.
     private final NavigableMap<Long, PendingChange> failingChanges = new TreeMap<>();
     private final NavigableMap<Long, PendingChange> unfundedChanges = new TreeMap<>();
 
@@ -56,14 +54,13 @@ public final class QueueOrderPlanner implements Planner {
             queue.getPendingChanges().forEach(this::classifyChange);
         }
         NavigableMap<Long, Command> commands = new TreeMap<>();
-        failingChanges.forEach(
-                (sequence, change) -> commands.put(sequence, new Command.FailChange(change.getId(), null)));
+        failingChanges.forEach((rank, change) -> commands.put(rank, new Command.FailChange(change.getId(), null)));
         JobAdmission admission = JobAdmission.readQueue(queue, isSlotAwaited);
         unfundedChanges.values().stream()
-                .filter(change -> admission.admitsChange(change, queue))
+                .filter(change -> admission.admitsChange(change, queue) && !hasFailingAncestor(change))
                 .limit(Math.min(queue.getLedger().getFreeSlotCount(), admission.getMaxBuildCount()))
                 .forEach(change -> commands.put(
-                        change.getSequence(), new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of())));
+                        change.getRank(), new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of())));
         return List.copyOf(commands.values());
     }
 
@@ -72,33 +69,31 @@ public final class QueueOrderPlanner implements Planner {
         return BaselineRules.LAND_PROBABILITY;
     }
 
+    /** The change would be final before its funding is applied. */
+    private boolean hasFailingAncestor(PendingChange change) {
+        return change.getPendingAncestors().stream()
+                .anyMatch(ancestor -> failingChanges.containsKey(ancestor.getRank()));
+    }
+
     private void updateChange(ChangeId id) {
         PendingChange change = queue.findPendingChange(id);
         if (change != null && !needsFullScan) {
-            failingChanges.remove(change.getSequence());
-            unfundedChanges.remove(change.getSequence());
+            failingChanges.remove(change.getRank());
+            unfundedChanges.remove(change.getRank());
             classifyChange(change);
         }
     }
 
     private void classifyChange(PendingChange change) {
         if (BaselineRules.isFailureConfirmed(change)) {
-            failingChanges.put(change.getSequence(), change);
+            failingChanges.put(change.getRank(), change);
         } else if (needsBuild(change)) {
-            unfundedChanges.put(change.getSequence(), change);
+            unfundedChanges.put(change.getRank(), change);
         }
     }
 
     private boolean needsBuild(PendingChange change) {
-        return !change.isFailureDeferred()
-                && (speculates || change.getDependencies().isEmpty())
-                && change.getRunningBuilds().stream().noneMatch(Build::isEligibleForLanding)
-                && VerdictRules.findEligiblePass(change) == null
-                && (!change.hasDependencies()
-                        || change.getConclusiveBuilds().stream()
-                                        .filter(Build::isEligibleForLanding)
-                                        .count()
-                                < BaselineRules.REQUIRED_FAILURE_COUNT);
+        return (speculates || change.getDependencies().isEmpty()) && BaselineRules.needsBuild(change);
     }
 
     private final class Observer implements QueueObserver {

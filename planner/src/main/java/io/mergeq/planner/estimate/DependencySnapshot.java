@@ -1,9 +1,9 @@
 package io.mergeq.planner.estimate;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.mergeq.planner.estimate;
 
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.CancelReason;
+import io.mergeq.core.model.ChangeOutcome;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the estimator learns from one final change. Its size does not depend on the change.
  *
- * @param durationMs the duration of its first passed build
+ * @param durationMs the duration of its first passed build that skipped no target
  * @param flakeCount the size of {@link #findFlakes}
  */
 public record OutcomeSample(
@@ -19,7 +19,8 @@ public record OutcomeSample(
 
     public static OutcomeSample of(ChangeOutcome outcome) {
         Long durationMs = outcome.builds().stream()
-                .filter(build -> build.result() == BuildResult.PASSED)
+                .filter(build ->
+                        build.result() == BuildResult.PASSED && !build.spec().skipsTargets())
                 .findFirst()
                 .map(build -> Objects.requireNonNull(build.completion()).finishedAtMs()
                         - build.spec().fundedAtMs())

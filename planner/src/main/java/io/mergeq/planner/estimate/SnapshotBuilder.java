@@ -1,12 +1,12 @@
 package io.mergeq.planner.estimate;
 
-import io.mergeq.core.QueueView;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.SlotLedger;
+import io.mergeq.core.state.VerdictRules;
 import io.mergeq.planner.estimate.DependencySnapshot.Node;
 import io.mergeq.planner.estimate.DependencySnapshot.PathBuild;
 import java.util.ArrayDeque;
@@ -55,7 +55,9 @@ final class SnapshotBuilder {
                 indexesByChange.put(change, nodes.size());
                 nodes.add(createNode(change, selection, Math.max(0, backlogCount)));
             }
-            if (change.getRunningBuilds().isEmpty() && VerdictRules.findEligiblePass(change) == null) {
+            if (change.getRunningBuilds().isEmpty()
+                    && VerdictRules.findEligiblePass(change) == null
+                    && change.getGroups().stream().noneMatch(Build::isEligibleForLanding)) {
                 backlogCount++;
             }
         }
@@ -101,20 +103,27 @@ final class SnapshotBuilder {
             long finishedAtMs =
                     Objects.requireNonNull(build.getRecord().completion()).finishedAtMs();
             if (build.getRecord().result() == BuildResult.PASSED) {
-                durationMs = finishedAtMs - build.getSpec().fundedAtMs();
+                if (!build.getSpec().skipsTargets()) {
+                    durationMs = finishedAtMs - build.getSpec().fundedAtMs();
+                }
                 builds.add(build);
             } else {
                 hasFailedBuild = true;
             }
         }
-        builds.addAll(change.getRunningBuilds());
+        change.getGroups().stream()
+                .filter(group -> group.getRecord().result() == BuildResult.PASSED)
+                .forEach(builds::add);
+        builds.addAll(change.listRunningBuildsAndGroups());
         List<PathBuild> paths = builds.stream()
                 .filter(Build::isEligibleForLanding)
                 .limit(MAX_PATHS)
                 .map(build -> new PathBuild(
                         build.getSpec().fundedAtMs(),
                         build.getRecord().result() == BuildResult.PASSED,
-                        getIndexes(dependencies.stream().filter(dependency -> !build.includesDependency(dependency)))))
+                        getIndexes(dependencies.stream()
+                                .filter(dependency -> !build.includesDependency(dependency)
+                                        && !build.getMembers().contains(dependency)))))
                 .toList();
         List<Integer> dependencyIndexes = getIndexes(dependencies.stream());
         boolean truncated = selection.truncated()

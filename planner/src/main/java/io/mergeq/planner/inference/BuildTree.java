@@ -1,9 +1,9 @@
 package io.mergeq.planner.inference;
 
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +24,9 @@ public final class BuildTree {
 
     /** The changes that the errors of the failed build point to. */
     List<ChangeId> hintedChanges = List.of();
+
+    /** The number of groups that the failed tests of the build have started. */
+    int startedGroupCount;
 
     private final long mainlineLength;
     private final LongArrayList listedRanks = new LongArrayList(0);

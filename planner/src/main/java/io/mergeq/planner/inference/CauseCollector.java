@@ -86,13 +86,14 @@ final class CauseCollector {
         if (mask == 0) {
             return false;
         }
-        workCount += 1 + entry.untestedPartners.length;
+        PassEvidence evidence = entry.getEvidence(group.test);
+        workCount += 1 + evidence.untestedPartners.length;
         openMask = -1;
-        if (entry.passCount == 0) {
-            addCause(change, Cause.Kind.DEFECT, mask, entry.getDefectOdds(), 1);
+        if (evidence.passCount == 0) {
+            addCause(change, Cause.Kind.DEFECT, mask, entry.getDefectOdds(group), 1);
         }
-        double missProbability = Math.scalb(1.0, -Math.min(MAX_COUNTED_PASSES, entry.passCount));
-        addCause(change, Cause.Kind.INTERMITTENT, mask, entry.getIntermittentOdds() * missProbability, 1);
+        double missProbability = Math.scalb(1.0, -Math.min(MAX_COUNTED_PASSES, evidence.passCount));
+        addCause(change, Cause.Kind.INTERMITTENT, mask, entry.getIntermittentOdds(group) * missProbability, 1);
         addConflicts(entry, mask);
         addPrerequisites(entry, mask);
         return true;
@@ -112,7 +113,7 @@ final class CauseCollector {
         long runMask = 0;
         double odds = 0;
         double harmfulOdds = 0;
-        for (ChangeBelief partner : entry.untestedPartners) {
+        for (ChangeBelief partner : entry.getEvidence(group.test).untestedPartners) {
             Visit visit = getVisit(partner);
             long mask = ownMask & visit.failureMask;
             if (mask != runMask) {
@@ -121,7 +122,8 @@ final class CauseCollector {
                 odds = 0;
                 harmfulOdds = 0;
             }
-            double pairOdds = entry.change.getConflictOdds(partner) * getHintFactor(visit, mask);
+            double pairOdds =
+                    group.getCauseShare() * entry.change.getConflictOdds(partner) * getHintFactor(visit, mask);
             odds += pairOdds;
             harmfulOdds += pairOdds * partner.getPresenceProbability();
         }
@@ -130,7 +132,7 @@ final class CauseCollector {
 
     private void addPrerequisites(TargetEntry entry, long ownMask) {
         workCount += entry.prerequisites.applyPasses();
-        double rate = priors.getPrerequisiteProbability();
+        double rate = group.getCauseShare() * priors.getPrerequisiteProbability();
         entry.prerequisites.forEachCandidate((partner, share) -> addCause(
                 entry.change,
                 Cause.Kind.PREREQUISITE,

@@ -1,7 +1,8 @@
 package io.mergeq.planner.inference;
 
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailedTest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -175,6 +176,14 @@ public final class ChangeBelief {
     public @Nullable String findFailingTarget() {
         TargetState target = mainSuspicion == null ? null : mainSuspicion.group.target;
         return target == null ? null : target.name;
+    }
+
+    /** Returns the test that this change most likely fails, or null if the failed builds name none. */
+    public @Nullable FailedTest findFailingTest() {
+        FailureGroup group = findMainGroup();
+        return group == null || group.target == null || group.test.isEmpty()
+                ? null
+                : new FailedTest(/* target= */ group.target.name, /* name= */ group.test, "");
     }
 
     /** Returns the probability that this change has failed a build only because that omitted one of its dependencies. */

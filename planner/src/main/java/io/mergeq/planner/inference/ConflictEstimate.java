@@ -1,6 +1,6 @@
 package io.mergeq.planner.inference;
 
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;

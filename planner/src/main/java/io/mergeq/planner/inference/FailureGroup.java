@@ -3,15 +3,17 @@ package io.mergeq.planner.inference;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.inference.GroupSolver.FlakeRate;
 import io.mergeq.planner.prior.FailurePriors;
+import io.mergeq.planner.prior.TestPriors;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Up to 64 failed builds that name the same target, or that name none and probably share a cause. */
+/** Up to 64 failed builds that name the same target and test, or that name none and probably share a cause. */
 public final class FailureGroup {
     /** A change that is less likely to explain a failure is not recorded as a suspect. */
     private static final double MIN_INVOLVEMENT = 5e-4;
@@ -23,12 +25,18 @@ public final class FailureGroup {
      * One failed build.
      *
      * @param targets the targets of which at least one failed
-     * @param flakeProbability the probability of this failure if no change causes it
+     * @param flakeProbability the probability of this failure if no change causes it, whichever test of the target it names
      */
     record Failure(BuildTree tree, List<TargetState> targets, double flakeProbability) {}
 
     /** The target that the failures name. */
     final @Nullable TargetState target;
+
+    /** The test that the failures name, or the empty string. */
+    final String test;
+
+    /** The share of builds that flake on the test or target beyond what the priors predict, as of the latest {@link #solveGroup}. */
+    double excessFlakeRate;
 
     /** Bit i of a failure mask stands for element i, as of the latest {@link #solveGroup}. */
     final List<Failure> failures = new ArrayList<>(2);
@@ -51,8 +59,19 @@ public final class FailureGroup {
     private long removedFailures;
     private @Nullable FailureGroup overflowGroup;
 
-    FailureGroup(@Nullable TargetState target) {
+    FailureGroup(@Nullable TargetState target, String test) {
         this.target = target;
+        this.test = test;
+    }
+
+    /** Returns the probability that a cause on the target fails the builds in the way that this group's failures name. */
+    double getCauseShare() {
+        return test.isEmpty() ? 1 : TestPriors.TEST_SHARE;
+    }
+
+    /** Returns whether the target's new failures of the test join this group. */
+    boolean isCurrent() {
+        return target != null && target.groups.get(test) == this;
     }
 
     void addFailure(Failure failure) {
@@ -60,6 +79,19 @@ public final class FailureGroup {
         if (addedFailures.size() < 4 * Long.SIZE) {
             addedFailures.add(failure);
         }
+    }
+
+    /** Returns whether the group has a failure of {@code tree}. */
+    boolean replaceFlakeProbability(BuildTree tree, double flakeProbability) {
+        for (List<Failure> list : List.of(failures, addedFailures)) {
+            for (int index = 0; index < list.size(); index++) {
+                if (list.get(index).tree() == tree) {
+                    list.set(index, new Failure(tree, list.get(index).targets(), flakeProbability));
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Returns whether a suspect's attributed risk depends on whether another change lands. */
@@ -70,13 +102,15 @@ public final class FailureGroup {
 
     /** Moves the failures for which {@link #solveGroup} had no room to another group, and returns that. */
     FailureGroup splitOffOverflow() {
-        FailureGroup overflow = target == null && overflowGroup != null ? overflowGroup : new FailureGroup(target);
+        FailureGroup overflow =
+                target == null && overflowGroup != null ? overflowGroup : new FailureGroup(target, test);
         overflowGroup = overflow;
         overflow.isOverflow = true;
         overflow.addedFailures.addAll(addedFailures);
         addedFailures.clear();
         if (target != null) {
-            target.group = overflow;
+            overflow.excessFlakeRate = target.groups.getOrDefault(test, this).excessFlakeRate;
+            target.groups.put(test, overflow);
         }
         return overflow;
     }
@@ -141,15 +175,16 @@ public final class FailureGroup {
     }
 
     /** The share of all flakes that flaky targets cause gives the prior of a higher rate. */
-    private List<FlakeRate> listFlakeRates(double flakyTargetShare) {
+    private List<FlakeRate> listFlakeRates(double flakyTargetShare, double flakeShare) {
         List<FlakeRate> rates = new ArrayList<>(List.of(FlakeRate.USUAL));
         if (failures.size() > 1 && target != null) {
             double flakes = flakyTargetShare
+                    * flakeShare
                     * failures.stream()
                             .mapToDouble(Failure::flakeProbability)
                             .average()
                             .orElseThrow();
-            double recentRate = isOverflow ? target.getExcessFlakeRate() : 0;
+            double recentRate = isOverflow ? target.groups.getOrDefault(test, this).excessFlakeRate : 0;
             int passCount = countConcurrentPasses();
             // A target does not become very flaky for the builds of only one change.
             boolean hasSeveralHeads = failures.get(0).tree().head
@@ -168,10 +203,10 @@ public final class FailureGroup {
         List<Suspicion> previous = suspicions;
         suspicions = List.of();
         workCount = 1;
-        double excessFlakeRate = 0;
+        double rate = 0;
         if (!failures.isEmpty()) {
             suspicions = new ArrayList<>();
-            excessFlakeRate = computeSuspicions(priors, parameters, 1, suspicions);
+            rate = computeSuspicions(priors, parameters, 1, suspicions);
             if (priors.getHintFactor() > 1
                     && failures.stream()
                             .anyMatch(failure -> !failure.tree().hintedChanges.isEmpty())) {
@@ -185,8 +220,9 @@ public final class FailureGroup {
                     suspicion -> Math.max(suspicion.involvement, suspicion.attributedRisk) < MIN_INVOLVEMENT);
             recordLikelyCauses();
         }
-        if (target != null && target.group == this) {
-            target.setExcessFlakeRate(excessFlakeRate);
+        excessFlakeRate = rate;
+        if (target != null && isCurrent()) {
+            target.updateExcessFlakeRate();
         }
         previous.forEach(suspicion -> suspicion.change.removeSuspicion(suspicion));
         suspicions.forEach(suspicion -> suspicion.change.addSuspicion(suspicion));
@@ -204,11 +240,21 @@ public final class FailureGroup {
             FailurePriors priors, PlannerParameters parameters, double hintFactor, List<Suspicion> result) {
         CauseCollector collector = new CauseCollector(this, priors, parameters, hintFactor);
         result.addAll(collector.collectSuspicions());
-        GroupSolver solver = new GroupSolver(
-                result, failures.stream().mapToDouble(Failure::flakeProbability).toArray());
-        double excessFlakeRate = solver.solveGroup(listFlakeRates(parameters.flakyTargetShare()));
+        // A test that has flaked once is likely to flake again.
+        double firstShare = getFlakeShare(priors, 0);
+        double laterShare = getFlakeShare(priors, 1);
+        double[] flakeProbabilities = new double[failures.size()];
+        Arrays.setAll(
+                flakeProbabilities,
+                index -> failures.get(index).flakeProbability() * (index == 0 ? firstShare : laterShare));
+        GroupSolver solver = new GroupSolver(result, flakeProbabilities);
+        double rate = solver.solveGroup(listFlakeRates(parameters.flakyTargetShare(), firstShare));
         workCount += collector.getWorkCount() + solver.getWorkCount();
-        return excessFlakeRate;
+        return rate;
+    }
+
+    private double getFlakeShare(FailurePriors priors, int assumedCount) {
+        return target == null || test.isEmpty() ? 1 : priors.getTests().getFlakeShare(target.name, test, assumedCount);
     }
 
     private void updateFailures() {

@@ -106,8 +106,8 @@ final class GroupSchedule {
         }
         workCount += group.workCount;
         credit = Math.max(-MAX_CREDIT, credit - group.workCount);
-        if (group.failures.isEmpty() && groups.remove(group) && group.target != null && group.target.group == group) {
-            group.target.group = null;
+        if (group.failures.isEmpty() && groups.remove(group) && group.target != null && group.isCurrent()) {
+            group.target.groups.remove(group.test);
             targets.removeIfUnused(group.target);
         }
     }

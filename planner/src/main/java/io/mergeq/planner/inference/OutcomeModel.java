@@ -1,19 +1,24 @@
 package io.mergeq.planner.inference;
 
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.TestResults;
+import io.mergeq.core.state.PendingChange;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.prior.FailurePriors;
 import io.mergeq.planner.prior.MovingAverage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +40,9 @@ public final class OutcomeModel {
 
     /** A failure that names no target joins a group whose suspects have at least this share of its risk. */
     private static final double MIN_GROUP_SHARE = 0.1;
+
+    /** One defect can fail many tests, so the failures of a build start at most this many groups. */
+    private static final int MAX_STARTED_GROUP_COUNT = 4;
 
     private static final double MIN_DEFECT_SHARE = 0.7;
     private static final double MIN_PAIR_WEIGHT = 0.125;
@@ -103,7 +111,7 @@ public final class OutcomeModel {
         belief.intermittentPrior =
                 parameters.intermittentPrior() + parameters.intermittentGain() * priors.getIntermittentProbability();
         belief.flakePrior = priors.getFlakeProbability(spec);
-        belief.entries.forEach(entry -> belief.size += 1 + entry.untestedPartners.length);
+        belief.entries.forEach(entry -> belief.size += 1 + entry.evidence.untestedPartners.length);
         size += belief.size;
         workCount += belief.size;
         return belief;
@@ -124,7 +132,13 @@ public final class OutcomeModel {
             entry.retainedIntermittentOdds = 2 * scale * evidence.intermittentRisk;
         }
         BuildTree tree = BuildTree.ofRetainedEvidence(change, nowMs);
-        addFailure(tree, named, named == null ? null : named.group, RETAINED_FLAKE_PROBABILITY);
+        double flakeShare = named == null || evidence.test.isEmpty()
+                ? 1
+                : priors.getTests().getFlakeShare(named.name, evidence.test, 0);
+        addFailure(
+                tree,
+                named == null ? new FailureGroup(null, "") : named.getOrCreateGroup(evidence.test),
+                RETAINED_FLAKE_PROBABILITY / flakeShare);
     }
 
     /** Returns the dependents and dependencies of {@code change}, in reverse queue order. */
@@ -184,69 +198,127 @@ public final class OutcomeModel {
         removeChange(change);
     }
 
-    public void observePass(BuildTree tree) {
+    /** Adds a passed build, which says nothing new on the {@code reusedTargets}. Those are sorted. */
+    public void observePass(BuildTree tree, List<String> reusedTargets) {
+        observePasses(tree, target -> Collections.binarySearch(reusedTargets, target.name) < 0 ? List.of() : null);
+    }
+
+    /** Adds what has passed in a failed build. It must follow {@link #observeFailedTest} for each of its failed tests. */
+    public void observePartialPass(BuildTree tree, TestResults results) {
+        if (results.passedTargets().isEmpty() && !results.listsAllFailures()) {
+            return;
+        }
+        observePasses(tree, target -> {
+            if (Collections.binarySearch(results.passedTargets(), target.name) >= 0) {
+                return List.of();
+            }
+            List<String> names = results.failedTests().stream()
+                    .filter(test -> test.target().equals(target.name))
+                    .map(FailedTest::name)
+                    .toList();
+            // A failure outside the tests hides all of them, and the cause of one that no group has must remain a risk.
+            boolean isComplete = results.listsAllFailures()
+                    && !names.isEmpty()
+                    && !names.contains("")
+                    && target.groups.keySet().containsAll(names);
+            return isComplete ? names : null;
+        });
+    }
+
+    /** {@code findFailedTests} returns the only tests of a target that have not passed, or null if none is known to have passed. */
+    private void observePasses(BuildTree tree, Function<TargetState, @Nullable List<String>> findFailedTests) {
         groups.addCredit();
         List<ChangeBelief> suspects = new ArrayList<>();
+        Map<TargetState, List<String>> failedTestsByTarget = new HashMap<>();
         for (TargetEntry headEntry : tree.head.entries) {
             TargetState target = headEntry.target;
+            List<String> failedTests = findFailedTests.apply(target);
+            if (failedTests == null) {
+                continue;
+            }
+            failedTestsByTarget.put(target, failedTests);
             for (TargetEntry entry : target.entries) {
                 if (entry.change.getRank() > tree.head.getRank()) {
                     break;
                 }
                 workCount++;
                 if (entry.change.isInTree(tree)) {
-                    workCount += entry.untestedPartners.length;
-                    entry.observePass(tree);
+                    workCount += entry.observePass(tree, failedTests);
                     if (!entry.change.suspicions.isEmpty() && entry.change.sharedTargetCount++ == 0) {
                         suspects.add(entry.change);
                     }
                 }
             }
-            target.addPass(tree);
-            if (target.group != null) {
-                target.group.addPass(tree);
-            }
+            target.addPass(tree, failedTests);
         }
         for (ChangeBelief suspect : suspects) {
             suspect.sharedTargetCount = 0;
             for (Suspicion suspicion : suspect.suspicions) {
-                TargetState target = suspicion.group.target;
-                if (target == null || tree.head.spec.affectsTarget(target.name)) {
-                    groups.observeEvidence(suspicion.group);
+                FailureGroup group = suspicion.group;
+                List<String> failedTests = group.target == null ? List.of() : failedTestsByTarget.get(group.target);
+                if (failedTests != null && !failedTests.contains(group.test)) {
+                    groups.observeEvidence(group);
                 }
             }
         }
     }
 
-    /**
-     * Adds a failed build, every included change of which is pending or landed.
-     *
-     * @param flakeFactor how many times likelier the build's duration is for a flake than for a real failure
-     */
-    public void observeFailure(
-            BuildTree tree, List<String> failedTargets, List<ChangeId> hintedChanges, double flakeFactor) {
-        groups.addCredit();
+    /** Records the changes that the errors of a failed build point to. */
+    public void observeHints(BuildTree tree, List<ChangeId> hintedChanges) {
         tree.hintedChanges = hintedChanges;
+    }
+
+    /**
+     * Adds a failed build that names no test, every included change of which is pending or landed.
+     *
+     * @param flakeFactor how many times likelier the time of the failure is for a flake than for a real failure
+     */
+    public void observeFailure(BuildTree tree, List<String> failedTargets, double flakeFactor) {
+        groups.addCredit();
         ChangeBelief head = tree.head;
-        head.flakePrior = priors.getFlakeProbability(head.spec);
         // Of several failed targets, the one with the fewest changes has the fewest suspects.
         TargetState named = failedTargets.stream()
                 .filter(name -> head.spec.affectsTarget(name) && !name.equals(ChangeSpec.ALL_TARGETS))
                 .map(targets::getOrCreateTarget)
-                .min(Comparator.comparing((TargetState target) -> target.group == null)
+                .min(Comparator.comparing((TargetState target) -> target.groups.isEmpty())
                         .thenComparingInt(target -> target.entries.size()))
                 .orElse(null);
-        double flakeProbability = head.flakePrior;
+        double flakeProbability = updateFlakeProbability(head, named, flakeFactor);
+        FailureGroup group = named == null ? findLikeliestGroup(tree) : named.getOrCreateGroup("");
+        addFailure(tree, group == null ? new FailureGroup(null, "") : group, flakeProbability);
+    }
+
+    /** Like {@link #observeFailure}, for one of possibly many tests that a build reports on a target of its head. */
+    public void observeFailedTest(BuildTree tree, FailedTest test, double flakeFactor) {
+        TargetState target = targets.getOrCreateTarget(test.target());
+        if (target.groups.containsKey(test.name()) || tree.startedGroupCount++ < MAX_STARTED_GROUP_COUNT) {
+            addFailure(
+                    tree, target.getOrCreateGroup(test.name()), updateFlakeProbability(tree.head, target, flakeFactor));
+        }
+        targets.removeIfUnused(target);
+    }
+
+    /** Replaces the {@code flakeFactor} of an earlier {@link #observeFailedTest}, if that failure still counts. */
+    public void updateFailedTest(BuildTree tree, FailedTest test, double flakeFactor) {
+        TargetState target = targets.getOrCreateTarget(test.target());
+        FailureGroup group = target.groups.get(test.name());
+        if (group != null
+                && group.replaceFlakeProbability(tree, updateFlakeProbability(tree.head, target, flakeFactor))) {
+            groups.observeEvidence(group);
+        }
+        targets.removeIfUnused(target);
+    }
+
+    /** Reads the flake prior of {@code head} again, and returns the probability of a flake on {@code named}, or on any target. */
+    private double updateFlakeProbability(ChangeBelief head, @Nullable TargetState named, double flakeFactor) {
+        head.flakePrior = priors.getFlakeProbability(head.spec);
+        double probability = head.flakePrior;
         if (named != null) {
-            flakeProbability = head.spec.affectsAllTargets()
+            probability = head.spec.affectsAllTargets()
                     ? head.flakePrior / head.entries.size()
                     : priors.getFlakeProbability(head.spec, List.of(named.name));
         }
-        addFailure(
-                tree,
-                named,
-                named == null ? findLikeliestGroup(tree) : named.group,
-                Math.max(MIN_FLAKE_PROBABILITY, flakeProbability * flakeFactor));
+        return Math.max(MIN_FLAKE_PROBABILITY, probability * flakeFactor);
     }
 
     /** Removes the failures of the builds of {@code head} that {@code filter} selects, because no change caused them. */
@@ -277,13 +349,8 @@ public final class OutcomeModel {
         return null;
     }
 
-    /** Adds a failure on {@code named}, or on any target, to {@code knownGroup} or to a new group. */
-    private void addFailure(
-            BuildTree tree, @Nullable TargetState named, @Nullable FailureGroup knownGroup, double flakeProbability) {
-        FailureGroup group = knownGroup == null ? new FailureGroup(named) : knownGroup;
-        if (named != null) {
-            named.group = group;
-        }
+    private void addFailure(BuildTree tree, FailureGroup group, double flakeProbability) {
+        TargetState named = group.target;
         List<TargetState> suspected = named != null
                 ? List.of(named)
                 : tree.head.entries.stream().map(entry -> entry.target).toList();
@@ -313,7 +380,9 @@ public final class OutcomeModel {
         for (TargetEntry headEntry : tree.head.entries) {
             workCount += headEntry.target.entries.size();
             for (TargetEntry entry : headEntry.target.entries) {
-                boolean untested = entry.passCount == 0 || entry.untestedPartners.length > 0 || entry == headEntry;
+                boolean untested = entry.evidence.passCount == 0
+                        || entry.evidence.untestedPartners.length > 0
+                        || entry == headEntry;
                 if (untested && entry.change.isInTree(tree) && entry.change.sharedTargetCount++ == 0) {
                     changes.add(entry.change);
                 }

@@ -14,6 +14,9 @@ public final class RetainedEvidence {
     /** The failing target, or null if the failures name none. */
     final @Nullable String target;
 
+    /** The failing test, or the empty string. */
+    final String test;
+
     final double risk;
 
     /** The part of {@link #risk} that is due to an intermittent defect. */
@@ -26,6 +29,8 @@ public final class RetainedEvidence {
 
     private RetainedEvidence(ChangeBelief change) {
         this.target = change.findFailingTarget();
+        FailureGroup group = change.findMainGroup();
+        this.test = group == null ? "" : group.test;
         this.risk = change.getVerdictRisk();
         this.intermittentRisk = change.getIntermittentProbability();
         this.conflictShare = change.getConflictShare();
@@ -55,7 +60,7 @@ public final class RetainedEvidence {
         TargetState failedTarget = suspicion.group.target;
         for (TargetEntry entry : suspicion.change.entries) {
             if (failedTarget == null || entry.target == failedTarget) {
-                for (ChangeBelief partner : entry.untestedPartners) {
+                for (ChangeBelief partner : entry.getEvidence(suspicion.group.test).untestedPartners) {
                     oddsByPartner.merge(partner, suspicion.change.getConflictOdds(partner), Double::sum);
                 }
             }

@@ -1,14 +1,16 @@
 package io.mergeq.planner.inference;
 
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** What passed builds have shown about one change on one target. */
 final class TargetEntry {
-    private static final ChangeBelief[] NO_PARTNERS = {};
-
     final ChangeBelief change;
     final TargetState target;
-    int passCount;
+
+    /** The evidence for each test that has no entry in {@link #evidenceByFailedTest}. */
+    final PassEvidence evidence;
 
     final PrerequisiteCandidates prerequisites;
 
@@ -16,8 +18,8 @@ final class TargetEntry {
     double retainedDefectOdds;
     double retainedIntermittentOdds;
 
-    /** The earlier changes on the target that no passed build has combined with this one, oldest first. */
-    ChangeBelief[] untestedPartners;
+    /** The evidence for each test that has failed in a build in which the other tests of the target passed. */
+    private Map<String, PassEvidence> evidenceByFailedTest = Map.of();
 
     /** This entry's part of {@link ChangeBelief#untestedPairWeight}. */
     private double untestedPairWeight;
@@ -28,53 +30,73 @@ final class TargetEntry {
         this.target = target;
         int aheadCount = target.countAhead(change);
         int count = Math.min(maxPartnerCount, aheadCount);
-        this.untestedPartners = count == 0 ? NO_PARTNERS : new ChangeBelief[count];
+        ChangeBelief[] untestedPartners = new ChangeBelief[count];
         for (int index = 0; index < count; index++) {
             ChangeBelief partner = target.entries.get(aheadCount - count + index).change;
             untestedPartners[index] = partner;
             untestedPairWeight += change.getPairWeight(partner);
         }
         change.untestedPairWeight += untestedPairWeight;
+        this.evidence = new PassEvidence(0, untestedPartners);
         this.prerequisites = new PrerequisiteCandidates(this, untestedPartners);
     }
 
-    double getDefectOdds() {
-        return change.defectPrior / change.targetCount + retainedDefectOdds;
+    PassEvidence getEvidence(String test) {
+        return evidenceByFailedTest.getOrDefault(test, evidence);
     }
 
-    double getIntermittentOdds() {
-        return change.intermittentPrior / change.targetCount + retainedIntermittentOdds;
+    double getDefectOdds(FailureGroup group) {
+        return group.getCauseShare() * change.defectPrior / change.targetCount
+                + (isRetainedFor(group) ? retainedDefectOdds : 0);
+    }
+
+    double getIntermittentOdds(FailureGroup group) {
+        return group.getCauseShare() * change.intermittentPrior / change.targetCount
+                + (isRetainedFor(group) ? retainedIntermittentOdds : 0);
     }
 
     void addPartner(ChangeBelief partner) {
-        untestedPartners = Arrays.copyOf(untestedPartners, untestedPartners.length + 1);
-        untestedPartners[untestedPartners.length - 1] = partner;
+        evidence.addPartner(partner);
+        evidenceByFailedTest.values().forEach(other -> other.addPartner(partner));
         untestedPairWeight += change.getPairWeight(partner);
         change.untestedPairWeight += change.getPairWeight(partner);
     }
 
-    /** Rules out the defect, and the conflicts that {@code tree} exercised. */
-    void observePass(BuildTree tree) {
-        if (passCount++ == 0) {
+    /** Records that all tests of the target but {@code failedTests} have passed on {@code tree}, and returns the work. */
+    long observePass(BuildTree tree, List<String> failedTests) {
+        long workCount = evidence.untestedPartners.length;
+        if (!failedTests.isEmpty() && evidenceByFailedTest.isEmpty()) {
+            evidenceByFailedTest = new HashMap<>(4);
+        }
+        for (String test : failedTests) {
+            evidenceByFailedTest.computeIfAbsent(
+                    test, unused -> new PassEvidence(evidence.passCount, evidence.untestedPartners));
+        }
+        for (Map.Entry<String, PassEvidence> other : evidenceByFailedTest.entrySet()) {
+            if (!failedTests.contains(other.getKey())) {
+                workCount += 1 + other.getValue().untestedPartners.length;
+                other.getValue().observePass(tree);
+            }
+        }
+        evidence.observePass(tree);
+        if (evidence.passCount == 1) {
             change.untestedTargetCount--;
             change.markStale();
         }
-        int remainingCount = 0;
         double remainingWeight = 0;
-        for (ChangeBelief partner : untestedPartners) {
-            if (!partner.isInTree(tree)) {
-                // A conflict with a partner that will not land is harmless, but may still explain a failure.
-                untestedPartners[remainingCount++] = partner;
-                remainingWeight += change.getPairWeight(partner) * partner.getPresenceProbability();
-            }
-        }
-        if (remainingCount < untestedPartners.length) {
-            untestedPartners = remainingCount == 0 ? NO_PARTNERS : Arrays.copyOf(untestedPartners, remainingCount);
+        for (ChangeBelief partner : evidence.untestedPartners) {
+            // A conflict with a partner that will not land is harmless, but may still explain a failure.
+            remainingWeight += change.getPairWeight(partner) * partner.getPresenceProbability();
         }
         if (remainingWeight != untestedPairWeight) {
             change.untestedPairWeight += remainingWeight - untestedPairWeight;
             untestedPairWeight = remainingWeight;
             change.markStale();
         }
+        return workCount;
+    }
+
+    private boolean isRetainedFor(FailureGroup group) {
+        return change.retainedEvidence != null && change.retainedEvidence.test.equals(group.test);
     }
 }

@@ -1,6 +1,6 @@
 package io.mergeq.planner.inference;
 
-import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.model.ChangeSpec;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,8 +55,8 @@ final class TargetIndex {
             targets.put(name, target);
             for (TargetEntry template : wildcard.entries) {
                 TargetEntry entry = new TargetEntry(template.change, target, 0);
-                entry.passCount = template.passCount;
-                entry.change.untestedTargetCount += entry.passCount == 0 ? 1 : 0;
+                entry.evidence.passCount = template.evidence.passCount;
+                entry.change.untestedTargetCount += entry.evidence.passCount == 0 ? 1 : 0;
                 addEntry(entry);
             }
         }
@@ -64,7 +64,7 @@ final class TargetIndex {
     }
 
     void removeIfUnused(TargetState target) {
-        if (target.listedCount == 0 && target.group == null) {
+        if (target.listedCount == 0 && target.groups.isEmpty()) {
             targets.remove(target.name, target);
         }
     }

@@ -1,8 +1,9 @@
 package io.mergeq.planner.inference;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
 /** The modelled changes that affect one target, and the failures that name it. */
 final class TargetState {
@@ -14,8 +15,8 @@ final class TargetState {
     /** The number of entries whose change lists the target, instead of affecting every target. */
     int listedCount;
 
-    @Nullable
-    FailureGroup group;
+    /** The group that takes the new failures of each test. The empty name stands for failures that name no test. */
+    final Map<String, FailureGroup> groups = new LinkedHashMap<>(2);
 
     /** Temporary storage of {@link CauseCollector}: the failures that this target may have caused. */
     long failureMask;
@@ -28,6 +29,10 @@ final class TargetState {
 
     TargetState(String name) {
         this.name = name;
+    }
+
+    FailureGroup getOrCreateGroup(String test) {
+        return groups.computeIfAbsent(test, unused -> new FailureGroup(this, test));
     }
 
     void addEntry(TargetEntry entry) {
@@ -44,7 +49,16 @@ final class TargetState {
         return count;
     }
 
-    void addPass(BuildTree tree) {
+    /** Records that all tests but {@code failedTests} have passed on {@code tree}. */
+    void addPass(BuildTree tree, List<String> failedTests) {
+        for (FailureGroup group : groups.values()) {
+            if (!failedTests.contains(group.test)) {
+                group.addPass(tree);
+            }
+        }
+        if (!failedTests.isEmpty()) {
+            return;
+        }
         passes.add(tree);
         int obsoleteCount = 0;
         while (passes.get(obsoleteCount).head.getRank() < entries.get(0).change.getRank()) {
@@ -63,12 +77,12 @@ final class TargetState {
         return passes.subList((int) Math.max(0, passCount - droppedPassCount), passes.size());
     }
 
-    double getExcessFlakeRate() {
-        return excessFlakeRate;
-    }
-
-    /** Sets the share of current builds that flake on this target, beyond what the priors predict. */
-    void setExcessFlakeRate(double rate) {
+    /** Recomputes the share of current builds that flake on this target, beyond what the priors predict. */
+    void updateExcessFlakeRate() {
+        double rate = 0;
+        for (FailureGroup group : groups.values()) {
+            rate += group.excessFlakeRate;
+        }
         if (rate != excessFlakeRate) {
             for (TargetEntry entry : entries) {
                 entry.change.excessFlakeRate += rate - excessFlakeRate;

@@ -1,12 +1,12 @@
 package io.mergeq.planner.prior;
 
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.Verdict;
 import java.util.List;
 
 /** The probabilities, before any build of a change, that it is defective, that a build flakes, or that it is withdrawn. */
@@ -18,6 +18,7 @@ public final class FailurePriors {
 
     private final RateModel defects = new RateModel(0.07);
     private final RateModel flakes = new RateModel(0.03);
+    private final TestPriors tests = new TestPriors();
     private final MovingAverage defectRate = new MovingAverage(0.07, 50, 2000);
     private final MovingAverage conflictRate = new MovingAverage(0.015, 1000, 5000);
     private final MovingAverage prerequisiteRate = new MovingAverage(0.005, 200, 3000);
@@ -28,6 +29,10 @@ public final class FailurePriors {
     private final MovingAverage cancelAgeMs = new MovingAverage(0, 0, 100);
 
     private final MovingAverage cancelAgeSquareMs = new MovingAverage(0, 0, 100);
+
+    public TestPriors getTests() {
+        return tests;
+    }
 
     public void learnOutcome(ChangeOutcome outcome) {
         Verdict verdict = outcome.verdict();
@@ -137,12 +142,14 @@ public final class FailurePriors {
         defectRate.addSample(0);
         defects.addSample(change, List.of());
         for (BuildRecord build : outcome.builds()) {
-            if (!isConclusive(build)) {
+            // An outcome has no failed group.
+            if (!isConclusive(build) || !build.spec().members().isEmpty()) {
                 continue;
             }
             boolean failed = build.result() == BuildResult.FAILED;
             if (!build.isContradicted()) {
                 flakes.addSample(change, failed ? getFailingTargets(change, build.failedTargets()) : List.of());
+                build.listFailedTests().forEach(tests::learnFlake);
             } else if (build.spec().kind() == BuildKind.PROBE
                     && build.spec().assumesLanded().isEmpty()) {
                 prerequisiteRate.addSample((failed ? 1 : 0) - flakes.getProbability(change));

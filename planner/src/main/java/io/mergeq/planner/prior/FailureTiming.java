@@ -1,7 +1,7 @@
 package io.mergeq.planner.prior;
 
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.BuildResult;
 import java.util.Arrays;
 import java.util.List;
 
@@ -10,7 +10,7 @@ import java.util.List;
  * converge to the same one, and the time of a failure is no evidence.
  */
 final class FailureTiming {
-    // The bounds of the bins, relative to an earlier passed build of the same head or, without one, to the mean.
+    // The bounds of the bins, relative to a complete build of the same head or, without one, to the mean.
     private static final double[] BOUNDS_AFTER_PASS = {0.7, 0.95};
     private static final double[] BOUNDS_WITHOUT_PASS = {0.6, 0.85, 1.1};
     private static final int BIN_COUNT = BOUNDS_AFTER_PASS.length + BOUNDS_WITHOUT_PASS.length + 2;
@@ -31,7 +31,14 @@ final class FailureTiming {
 
     /** Learns from the {@code failure} of a head that has the given {@code builds}. */
     void learnFailure(BuildRecord failure, List<BuildRecord> builds, double meanMs, boolean isFlake) {
-        int failureBin = findBin(failure, builds, meanMs);
+        long delayMs = failure.getFailureDelayMs(test -> true);
+        addSample(findBin(failure, delayMs, builds, meanMs), isFlake);
+        if (hasRunToItsEnd(failure)) {
+            addSample(findBinOfReport(failure, delayMs, builds, meanMs), isFlake);
+        }
+    }
+
+    private void addSample(int failureBin, boolean isFlake) {
         boolean followsPass = failureBin <= BOUNDS_AFTER_PASS.length;
         for (int bin = 0; bin < BIN_COUNT; bin++) {
             if (followsPass == (bin <= BOUNDS_AFTER_PASS.length)) {
@@ -40,24 +47,37 @@ final class FailureTiming {
         }
     }
 
-    /** Returns how many times likelier the time of {@code failure} is for a flake than for a real failure. */
-    double getFlakeRatio(BuildRecord failure, List<BuildRecord> builds, double meanMs) {
-        int bin = findBin(failure, builds, meanMs);
+    /** Returns how many times likelier a failure {@code delayMs} after the funding of {@code failure} is for a flake than for a real failure. */
+    double getFlakeRatio(BuildRecord failure, long delayMs, List<BuildRecord> builds, double meanMs) {
+        int bin = findBin(failure, delayMs, builds, meanMs);
         double ratio = (flakeShares[bin].getMean() + 1e-3) / (defectShares[bin].getMean() + 1e-3);
         return ratio > 1 / NOISE_FACTOR && ratio < NOISE_FACTOR
                 ? 1
                 : Math.max(MIN_RATIO, Math.min(1 / MIN_RATIO, ratio));
     }
 
-    private static int findBin(BuildRecord failure, List<BuildRecord> builds, double meanMs) {
-        long finishedAtMs = failure.spec().fundedAtMs() + failure.getDurationMs();
+    /** Returns whether {@code failure} has continued after its failures, so that it has taken as long as a pass. */
+    static boolean hasRunToItsEnd(BuildRecord failure) {
+        return failure.getTestResults().listsAllFailures()
+                && !failure.reportedFailures().isEmpty();
+    }
+
+    private static int findBin(BuildRecord failure, long delayMs, List<BuildRecord> builds, double meanMs) {
+        return hasRunToItsEnd(failure)
+                ? countBoundsBelow(BOUNDS_AFTER_PASS, delayMs / (failure.getDurationMs() + 1.0))
+                : findBinOfReport(failure, delayMs, builds, meanMs);
+    }
+
+    /** Returns the bin of a failure at the time of its report. */
+    private static int findBinOfReport(BuildRecord failure, long delayMs, List<BuildRecord> builds, double meanMs) {
+        long finishedAtMs = failure.spec().fundedAtMs() + delayMs;
         for (BuildRecord build : builds) {
             if (build.result() == BuildResult.PASSED
                     && build.spec().fundedAtMs() + build.getDurationMs() <= finishedAtMs) {
-                return countBoundsBelow(BOUNDS_AFTER_PASS, failure.getDurationMs() / (build.getDurationMs() + 1.0));
+                return countBoundsBelow(BOUNDS_AFTER_PASS, delayMs / (build.getDurationMs() + 1.0));
             }
         }
-        return BOUNDS_AFTER_PASS.length + 1 + countBoundsBelow(BOUNDS_WITHOUT_PASS, failure.getDurationMs() / meanMs);
+        return BOUNDS_AFTER_PASS.length + 1 + countBoundsBelow(BOUNDS_WITHOUT_PASS, (double) delayMs / meanMs);
     }
 
     private static int countBoundsBelow(double[] bounds, double value) {

@@ -1,6 +1,6 @@
 package io.mergeq.planner.prior;
 
-import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.model.ChangeSpec;
 import java.util.List;
 
 /** Learns the probability of a rare event, a defect or a flake, from a change's size, author and targets. */

@@ -1,19 +1,20 @@
 package io.mergeq.planner.adaptive;
 
-import static io.mergeq.core.ledger.BuildKind.PROBE;
-import static io.mergeq.core.ledger.BuildKind.SPECULATIVE;
-import static io.mergeq.core.ledger.BuildResult.FAILED;
-import static io.mergeq.core.ledger.BuildResult.PASSED;
+import static io.mergeq.core.model.BuildKind.PROBE;
+import static io.mergeq.core.model.BuildKind.SPECULATIVE;
+import static io.mergeq.core.model.BuildResult.FAILED;
+import static io.mergeq.core.model.BuildResult.PASSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.Build;
 import io.mergeq.planner.PlannedQueue;
+import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.Policy;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -276,9 +277,22 @@ class AdaptivePlannerTest {
         assertThat(queue.getChange("urgent").getRunningBuilds()).isNotEmpty();
     }
 
-    @Test
-    void preemptsForEveryBetterWaitingCandidateInOneRound() {
+    @ParameterizedTest
+    @CsvSource({"1000, 50", "60000, 0"})
+    void preemptsForEveryBetterWaitingCandidateUnlessBuildsCannotBeStopped(long cancelDelayMs, int expectedCount) {
         PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 50);
+        queue.submitChange("timed", "other");
+        Build timed = queue.fundBuild("timed", SPECULATIVE);
+        queue.advanceTime(60_000);
+        queue.finishBuild(timed, PASSED);
+        queue.submitChange("cancelled", "other");
+        for (int index = 0; index < 10; index++) {
+            Build build = queue.fundBuild("cancelled", SPECULATIVE);
+            queue.applyCommand(new Command.PreemptBuild(build.getId()));
+            queue.advanceTime(cancelDelayMs);
+            queue.finishBuild(build, BuildResult.CANCELLED);
+        }
+        queue.applyCommand(new Command.CancelChange(new ChangeId("cancelled"), "admin", true));
         queue.submitChange(
                 "sound", IntStream.range(0, 50).mapToObj(index -> "t" + index).toArray(String[]::new));
         queue.finishBuild(queue.fundBuild("sound", PROBE), PASSED);
@@ -290,7 +304,7 @@ class AdaptivePlannerTest {
 
         queue.runRound();
 
-        assertThat(queue.getChargedBuilds(BuildState.CANCELLING)).hasSize(50);
+        assertThat(queue.getChargedBuilds(BuildState.CANCELLING)).hasSize(expectedCount);
     }
 
     @Test
@@ -332,7 +346,8 @@ class AdaptivePlannerTest {
 
     @Test
     void moveOfADeepStackTakesLittleWorkAtOnce() {
-        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
+        PlannedQueue queue = new PlannedQueue(
+                (view, outcomes) -> new AdaptivePlanner(view, outcomes, PlannerParameters.DEFAULT), 100);
         queue.submitChange("c0", "t");
         IntStream.range(1, 1_000).forEach(index -> queue.submitStackedChange("c" + index, "c" + (index - 1), "t"));
         AdaptivePlanner planner = (AdaptivePlanner) queue.getPlanner();

@@ -3,12 +3,13 @@ package io.mergeq.planner.adaptive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.planner.PlannedQueue;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.Policy;
+import io.mergeq.planner.verdict.FailureAssessor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -26,7 +27,11 @@ class PathDistributionTest {
     @RepeatedTest(60)
     void yieldsTheLikelyPathsInDescendingScore(RepetitionInfo repetition) {
         PlannedQueue queue = createQueue(new Random(repetition.getCurrentRepetition()));
-        QueueTracker tracker = new QueueTracker(queue.getView(), List.of(), PlannerParameters.DEFAULT);
+        QueueTracker tracker = new QueueTracker(
+                queue.getView(),
+                new QueuePriors(List.of()),
+                new FailureAssessor(queue.getView()),
+                PlannerParameters.DEFAULT);
         tracker.computeLandProbability(queue.getChange("head"));
         while (tracker.getEvaluator().evaluateNextHead()) {}
         Head head = tracker.getGraph().getHead(new ChangeId("head"));

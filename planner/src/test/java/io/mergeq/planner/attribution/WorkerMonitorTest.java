@@ -3,22 +3,22 @@ package io.mergeq.planner.attribution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.Transition;
-import io.mergeq.core.attribution.Outage;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.InMemoryChangeHistory;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.Outage;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.state.Run;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -76,8 +76,8 @@ class WorkerMonitorTest {
         IntStream.range(0, 6).forEach(index -> fundBuild("large"));
         applyCommand(new AttributionCommand.SetOutage(null));
 
-        for (Build build : machine.getView().getLedger().getSessionBuilds(new SessionId("large"))) {
-            applyCommand(new Command.FinishBuild(build.getId(), build.getSpec().session(), FAILURE));
+        for (Run run : machine.getView().getLedger().getCluster().getSessionRuns(new SessionId("large"))) {
+            applyCommand(new Command.FinishBuild(run.getId(), run.getSpec().session(), FAILURE));
         }
 
         assertThat(attribution.planRound(0, /* includesAllMonitors= */ true))
@@ -90,10 +90,10 @@ class WorkerMonitorTest {
         applyCommand(new Control.SetBudget(10, "admin"));
         applyCommand(new Command.OpenSession(new SessionId("large"), "large", 10));
         IntStream.range(0, 10).forEach(index -> fundBuild("large"));
-        List<Build> builds = List.copyOf(machine.getView().getLedger().getSessionBuilds(new SessionId("large")));
+        List<Run> runs = List.copyOf(machine.getView().getLedger().getCluster().getSessionRuns(new SessionId("large")));
 
-        for (Build build : builds.subList(5, 10)) {
-            applyCommand(new Command.FinishBuild(build.getId(), build.getSpec().session(), FAILURE));
+        for (Run run : runs.subList(5, 10)) {
+            applyCommand(new Command.FinishBuild(run.getId(), run.getSpec().session(), FAILURE));
         }
 
         assertThat(isQuarantineProposed()).isTrue();

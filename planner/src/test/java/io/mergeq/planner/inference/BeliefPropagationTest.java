@@ -2,8 +2,8 @@ package io.mergeq.planner.inference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
 import io.mergeq.planner.PlannedQueue;
 import io.mergeq.planner.Policy;
 import java.util.Random;

@@ -1,13 +1,13 @@
 package io.mergeq.planner.inference;
 
-import static io.mergeq.core.ledger.BuildKind.PROBE;
-import static io.mergeq.core.ledger.BuildKind.SPECULATIVE;
-import static io.mergeq.core.ledger.BuildResult.FAILED;
-import static io.mergeq.core.ledger.BuildResult.PASSED;
+import static io.mergeq.core.model.BuildKind.PROBE;
+import static io.mergeq.core.model.BuildKind.SPECULATIVE;
+import static io.mergeq.core.model.BuildResult.FAILED;
+import static io.mergeq.core.model.BuildResult.PASSED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.planner.PlannedQueue;
 import io.mergeq.planner.Policy;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.mergeq.protocol.peer;
 
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.protocol.storage.CommandCodec;
 import io.mergeq.protocol.storage.EncodedCommand;
 import java.util.List;

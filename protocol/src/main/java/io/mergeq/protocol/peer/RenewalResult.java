@@ -1,6 +1,6 @@
 package io.mergeq.protocol.peer;
 
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.SessionId;
 import java.util.Set;
 
 /** The leader's answer to a batch of renewals: every session but {@code endedSessions} is renewed. */

@@ -1,8 +1,8 @@
 package io.mergeq.protocol.session;
 
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.SessionId;
 import java.util.List;
 
 /** A message from a coordinator to a worker. Its content is derived from committed state. */

@@ -3,14 +3,17 @@ package io.mergeq.protocol.session;
 import static io.mergeq.protocol.session.WorkerMessageCodec.decodeBuildIds;
 import static io.mergeq.protocol.session.WorkerMessageCodec.encodeBuildIds;
 
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildSource;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.protocol.storage.Mappers;
 import io.mergeq.protocol.storage.TypesProto;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Converts a {@link CoordinatorMessage} to and from protobuf. */
@@ -27,6 +30,9 @@ public final class CoordinatorMessageCodec {
                     .setLastBuildId(grant.lastBuildId())
                     .addAllRunningBuilds(encodeBuildIds(grant.runningBuilds()))
                     .addAllCancellingBuilds(encodeBuildIds(grant.cancellingBuilds()));
+        } else if (message instanceof CoordinatorMessage.StartBuild start
+                && start.request().needsQueueSupport()) {
+            builder.setStartExtended(encodeRequest(start.request()));
         } else if (message instanceof CoordinatorMessage.StartBuild start
                 && start.request().job() != null) {
             builder.setStartJob(encodeRequest(start.request()));
@@ -56,6 +62,8 @@ public final class CoordinatorMessageCodec {
             }
             case START_BUILD -> new CoordinatorMessage.StartBuild(session, decodeRequest(message.getStartBuild()));
             case START_JOB -> new CoordinatorMessage.StartBuild(session, decodeRequest(message.getStartJob()));
+            case START_EXTENDED ->
+                new CoordinatorMessage.StartBuild(session, decodeRequest(message.getStartExtended()));
             case CANCEL_BUILD ->
                 new CoordinatorMessage.CancelBuild(
                         session, new BuildId(message.getCancelBuild().getBuildId()));
@@ -73,8 +81,20 @@ public final class CoordinatorMessageCodec {
                 .addAllTargets(request.targets())
                 .addAllChanges(encodeChanges(request.changes()))
                 .addAllLandedReferrers(encodeChanges(request.landedReferrers()))
+                .addAllCheckTargets(request.checkTargets())
+                .addAllReusedTargets(request.reusedTargets())
+                .addAllQuarantinedTests(request.quarantinedTests())
                 .setFundedAtMs(request.fundedAtMs());
         request.landedReferences().forEach(id -> builder.addLandedReferences(id.value()));
+        for (BuildRequest.Member member : request.groupMembers()) {
+            builder.addGroupMembersBuilder()
+                    .setId(member.id().value())
+                    .setOrdinal(member.ordinal())
+                    .addAllTargets(member.targets());
+        }
+        if (!request.source().equals(BuildSource.DEFAULT)) {
+            builder.setSource(encodeSource(request.source()));
+        }
         if (request.job() != null) {
             builder.setJob(Mappers.REQUIRED_JOB.encodeValue(request.job()));
         }
@@ -95,7 +115,39 @@ public final class CoordinatorMessageCodec {
                 message.hasMainlineCommit() ? message.getMainlineCommit() : null,
                 decodeChanges(message.getLandedReferrersList()),
                 message.getFundedAtMs(),
-                message.hasJob() ? Mappers.REQUIRED_JOB.decodeMessage(message.getJob()) : null);
+                message.hasJob() ? Mappers.REQUIRED_JOB.decodeMessage(message.getJob()) : null,
+                message.getCheckTargetsList(),
+                message.getGroupMembersList().stream()
+                        .map(member -> new BuildRequest.Member(
+                                new ChangeId(member.getId()), member.getOrdinal(), member.getTargetsList()))
+                        .toList(),
+                message.hasSource() ? decodeSource(message.getSource()) : BuildSource.DEFAULT,
+                message.getReusedTargetsList(),
+                message.getQuarantinedTestsList());
+    }
+
+    private static SessionProto.BuildRequest.Source encodeSource(BuildSource source) {
+        SessionProto.BuildRequest.Source.Builder builder = SessionProto.BuildRequest.Source.newBuilder()
+                .setQueue(source.queue().value())
+                .setRepository(source.repository())
+                .setBranch(source.branch())
+                .setUrl(source.access().url())
+                .setSharesWorkers(source.access().sharesWorkers())
+                .addAllForbiddenRepositories(source.access().forbiddenRepositories());
+        Optional.ofNullable(source.command()).ifPresent(builder::setCommand);
+        Optional.ofNullable(source.timeoutMs()).ifPresent(builder::setTimeoutMs);
+        return builder.build();
+    }
+
+    private static BuildSource decodeSource(SessionProto.BuildRequest.Source message) {
+        return new BuildSource(
+                new QueueName(message.getQueue()),
+                message.getRepository(),
+                message.getBranch(),
+                message.hasCommand() ? message.getCommand() : null,
+                message.hasTimeoutMs() ? message.getTimeoutMs() : null,
+                new BuildSource.Access(
+                        message.getUrl(), message.getSharesWorkers(), message.getForbiddenRepositoriesList()));
     }
 
     private static List<SessionProto.BuildRequest.TreeChange> encodeChanges(List<BuildRequest.TreeChange> changes) {

@@ -1,8 +1,11 @@
 package io.mergeq.protocol.session;
 
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.SessionLimits;
+import io.mergeq.core.model.TestResults;
 import java.util.List;
 
 /** A message from a worker to the coordinator that it is connected to. */
@@ -16,6 +19,8 @@ public sealed interface WorkerMessage {
      * @param sentAtMs the worker's monotonic time, which the grant echoes
      * @param knownBuilds the running and stopped builds, which need no {@link CoordinatorMessage.StartBuild}
      * @param labels empty only for a worker that cannot run required jobs
+     * @param problems at most one of each kind
+     * @param failures of running builds. They have no message of their own, because a coordinator of release 0.5 would close the stream
      */
     record Heartbeat(
             SessionId session,
@@ -24,11 +29,23 @@ public sealed interface WorkerMessage {
             boolean opening,
             long sentAtMs,
             List<BuildId> knownBuilds,
-            List<String> labels)
+            List<String> labels,
+            List<WorkerProblem> problems,
+            SessionLimits limits,
+            List<RunFailures> failures)
             implements WorkerMessage {
         public Heartbeat {
             knownBuilds = List.copyOf(knownBuilds);
             labels = List.copyOf(labels);
+            problems = List.copyOf(problems);
+            failures = List.copyOf(failures);
+        }
+    }
+
+    /** All tests that have failed so far in the running {@code build}. */
+    record RunFailures(BuildId build, List<FailedTest> tests) {
+        public RunFailures {
+            tests = TestResults.limitFailedTests(tests);
         }
     }
 

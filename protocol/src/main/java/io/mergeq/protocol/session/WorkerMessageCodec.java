@@ -1,7 +1,9 @@
 package io.mergeq.protocol.session;
 
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.SessionId;
+import com.google.common.base.Enums;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.SessionLimits;
 import io.mergeq.protocol.storage.Mappers;
 import java.util.List;
 
@@ -18,8 +20,24 @@ public final class WorkerMessageCodec {
                     .setSlotCount(heartbeat.slotCount())
                     .setOpening(heartbeat.opening())
                     .addAllLabels(heartbeat.labels())
+                    .setSupportsQueues(!heartbeat.limits().lacksQueueSupport())
+                    .addAllUnreachableRepositories(heartbeat.limits().unreachableRepositories())
                     .setSentAtMs(heartbeat.sentAtMs())
                     .addAllKnownBuilds(encodeBuildIds(heartbeat.knownBuilds()));
+            for (WorkerProblem problem : heartbeat.problems()) {
+                builder.getHeartbeatBuilder()
+                        .addProblemsBuilder()
+                        .setKind(problem.kind().name())
+                        .setMessage(problem.message());
+            }
+            for (WorkerMessage.RunFailures failures : heartbeat.failures()) {
+                builder.getHeartbeatBuilder()
+                        .addFailuresBuilder()
+                        .setBuildId(failures.build().value())
+                        .addAllTests(failures.tests().stream()
+                                .map(Mappers.FAILED_TEST::encodeValue)
+                                .toList());
+            }
         } else if (message instanceof WorkerMessage.ReportBuild report) {
             builder.getReportBuildBuilder()
                     .setClosesSession(report.closesSession())
@@ -44,7 +62,12 @@ public final class WorkerMessageCodec {
                         heartbeat.getOpening(),
                         heartbeat.getSentAtMs(),
                         decodeBuildIds(heartbeat.getKnownBuildsList()),
-                        heartbeat.getLabelsList());
+                        heartbeat.getLabelsList(),
+                        decodeProblems(heartbeat.getProblemsList()),
+                        new SessionLimits(!heartbeat.getSupportsQueues(), heartbeat.getUnreachableRepositoriesList()),
+                        heartbeat.getFailuresList().stream()
+                                .map(WorkerMessageCodec::decodeFailures)
+                                .toList());
             }
             case REPORT_BUILD ->
                 new WorkerMessage.ReportBuild(
@@ -59,6 +82,23 @@ public final class WorkerMessageCodec {
             case TYPE_NOT_SET ->
                 throw new IllegalArgumentException("message of session " + session + " has no known type");
         };
+    }
+
+    private static WorkerMessage.RunFailures decodeFailures(SessionProto.WorkerMessage.RunFailures message) {
+        return new WorkerMessage.RunFailures(
+                new BuildId(message.getBuildId()),
+                message.getTestsList().stream()
+                        .map(Mappers.FAILED_TEST::decodeMessage)
+                        .toList());
+    }
+
+    private static List<WorkerProblem> decodeProblems(List<SessionProto.WorkerMessage.Problem> messages) {
+        return messages.stream()
+                .flatMap(problem -> Enums.getIfPresent(WorkerProblem.Kind.class, problem.getKind())
+                        .toJavaUtil()
+                        .map(kind -> new WorkerProblem(kind, problem.getMessage()))
+                        .stream())
+                .toList();
     }
 
     static List<Long> encodeBuildIds(List<BuildId> ids) {

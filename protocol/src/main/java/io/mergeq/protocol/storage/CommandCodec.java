@@ -13,11 +13,16 @@ public final class CommandCodec {
     private CommandCodec() {}
 
     public static LogProto.Command encodeCommand(Command command) {
-        return COMMAND.encodeValue(command);
+        return command instanceof Command.InQueue addressed
+                ? COMMAND.encodeValue(addressed.command()).toBuilder()
+                        .setQueue(Mappers.encodeQueueName(addressed.queue()))
+                        .build()
+                : COMMAND.encodeValue(command);
     }
 
     public static Command decodeCommand(LogProto.Command message) {
-        return COMMAND.decodeMessage(message);
+        return Command.InQueue.addressCommand(
+                Mappers.decodeQueueName(message.getQueue()), COMMAND.decodeMessage(message));
     }
 
     public static LogProto.Rejection encodeRejection(Rejection rejection) {

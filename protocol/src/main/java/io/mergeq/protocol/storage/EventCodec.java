@@ -2,9 +2,10 @@ package io.mergeq.protocol.storage;
 
 import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.QueueName;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
@@ -20,11 +21,11 @@ public final class EventCodec {
 
     private EventCodec() {}
 
-    /** An event and the time of its transition. */
-    public record TimedEvent(long timeMs, QueueEvent event) {}
+    /** An event, its queue, and the time of its transition. */
+    public record TimedEvent(long timeMs, QueueName queue, QueueEvent event) {}
 
-    public static byte[] encodeEvent(long timeMs, QueueEvent event) {
-        var message = EventProto.QueueEvent.newBuilder().setTimeMs(timeMs);
+    public static byte[] encodeEvent(long timeMs, QueueName queue, QueueEvent event) {
+        var message = EventProto.QueueEvent.newBuilder().setTimeMs(timeMs).setQueue(Mappers.encodeQueueName(queue));
         if (event instanceof QueueEvent.ControlApplied applied) {
             return message.build()
                     .toByteString()
@@ -54,7 +55,7 @@ public final class EventCodec {
             case TYPE_NOT_SET -> decodeControl(message);
             default -> EVENT.decodeMessage(message);
         };
-        return new TimedEvent(message.getTimeMs(), event);
+        return new TimedEvent(message.getTimeMs(), Mappers.decodeQueueName(message.getQueue()), event);
     }
 
     private static QueueEvent decodeControl(EventProto.QueueEvent message) {

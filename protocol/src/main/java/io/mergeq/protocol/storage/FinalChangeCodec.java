@@ -1,10 +1,11 @@
 package io.mergeq.protocol.storage;
 
-import io.mergeq.core.ledger.BuildRecord;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.model.BuildRecord;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.model.Verdict;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -19,7 +20,8 @@ public final class FinalChangeCodec {
             long acceptedAtMs,
             long resolvedAtMs,
             Verdict verdict,
-            List<BuildRecord> builds) {}
+            List<BuildRecord> builds,
+            QueueName queue) {}
 
     private FinalChangeCodec() {}
 
@@ -31,7 +33,8 @@ public final class FinalChangeCodec {
                         outcome.acceptedAtMs(),
                         outcome.resolvedAtMs(),
                         outcome.verdict(),
-                        outcome.builds()))
+                        outcome.builds(),
+                        change.queue()))
                 .toByteArray();
     }
 
@@ -41,6 +44,7 @@ public final class FinalChangeCodec {
         Submission submission = row.submission();
         ChangeOutcome outcome = new ChangeOutcome(
                 submission.spec(), row.sequence(), row.acceptedAtMs(), row.resolvedAtMs(), row.verdict(), row.builds());
-        return new FinalChange(outcome, submission.payload(), submission.submitter(), submission.contentDigest());
+        return new FinalChange(
+                outcome, submission.payload(), submission.submitter(), submission.contentDigest(), row.queue());
     }
 }

@@ -1,9 +1,12 @@
 package io.mergeq.protocol.storage;
 
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeList;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Payload;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeList;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.snapshot.QueueSnapshot;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -50,6 +53,13 @@ final class RandomValues {
                             generateValue(String.class),
                             new byte[] {0, (byte) random.nextInt()},
                             references);
+        } else if (valueClass == QueueName.class) {
+            return random.nextBoolean() ? QueueName.DEFAULT : new QueueName("q" + random.nextInt());
+        } else if (valueClass == Command.InQueue.class) {
+            Command command = generateValue(Command.class);
+            return command instanceof Command.InQueue
+                    ? command
+                    : Command.InQueue.addressCommand(generateValue(QueueName.class), command);
         } else if (valueClass.isEnum()) {
             return chooseElement(Arrays.asList(valueClass.getEnumConstants()));
         } else if (valueClass.isSealed()) {
@@ -84,6 +94,9 @@ final class RandomValues {
             return null;
         }
         Object value = generateObject(component.getGenericType());
+        if (component.getName().equals("queues") && value.equals(List.of())) {
+            return List.of(generateValue(QueueSnapshot.class));
+        }
         return component.getName().equals("targets") && value.equals(List.of())
                 ? List.of(ChangeSpec.ALL_TARGETS)
                 : value;

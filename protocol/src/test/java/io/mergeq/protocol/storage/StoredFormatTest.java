@@ -4,17 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.ByteSource;
-import io.mergeq.core.QueueSnapshot;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.InMemoryChangeHistory;
-import io.mergeq.core.queue.SequenceIndex;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SequenceIndex;
+import io.mergeq.core.snapshot.ClusterSnapshot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -44,7 +45,7 @@ class StoredFormatTest {
 
     @Property(seed = "1", tries = 200)
     void snapshotRoundTrips(@ForAll long seed) throws IOException {
-        QueueSnapshot snapshot = new RandomValues(seed).generateValue(QueueSnapshot.class);
+        ClusterSnapshot snapshot = new RandomValues(seed).generateValue(ClusterSnapshot.class);
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         SnapshotCodec.writeSnapshot(snapshot, output);
         byte[] singleMessage = Envelope.wrapMessage(
@@ -54,6 +55,12 @@ class StoredFormatTest {
             assertThat(SnapshotCodec.readSnapshot(ByteSource.wrap(bytes), "snapshot"))
                     .isEqualTo(snapshot);
         }
+    }
+
+    @Test
+    void clusterAndDefaultQueueShareNoFieldNumber() {
+        assertThat(SnapshotProto.ClusterSnapshot.getDescriptor().getFields())
+                .allMatch(field -> SnapshotProto.QueueSnapshot.getDescriptor().isReservedNumber(field.getNumber()));
     }
 
     @Test
@@ -91,12 +98,14 @@ class StoredFormatTest {
 
     @Property(seed = "1", tries = 500)
     void eventRoundTrips(@ForAll long seed, @ForAll long timeMs) {
-        QueueEvent event = new RandomValues(seed).generateValue(QueueEvent.class);
+        RandomValues values = new RandomValues(seed);
+        QueueEvent event = values.generateValue(QueueEvent.class);
+        QueueName queue = values.generateValue(QueueName.class);
         Map<ChangeId, ChangeOutcome> outcomes = event instanceof QueueEvent.ChangeResolved resolved
                 ? Map.of(resolved.outcome().spec().id(), resolved.outcome())
                 : Map.of();
-        assertThat(EventCodec.decodeEvent(EventCodec.encodeEvent(timeMs, event), outcomes::get))
-                .isEqualTo(new EventCodec.TimedEvent(timeMs, event));
+        assertThat(EventCodec.decodeEvent(EventCodec.encodeEvent(timeMs, queue, event), outcomes::get))
+                .isEqualTo(new EventCodec.TimedEvent(timeMs, queue, event));
     }
 
     @Test

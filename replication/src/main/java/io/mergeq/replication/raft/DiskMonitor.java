@@ -1,5 +1,6 @@
 package io.mergeq.replication.raft;
 
+import com.alipay.sofa.jraft.util.Utils;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +33,9 @@ final class DiskMonitor {
     /** The ticks since the running test began, or -1 between tests. */
     private final AtomicInteger tickCount = new AtomicInteger(-1);
 
+    private final OperationTimer testTimer = new OperationTimer();
+    private final OperationTimer flushTimer = new OperationTimer();
+
     DiskMonitor(Path directory, LogEndFile logEnd) {
         this.directory = directory;
         this.logEnd = logEnd;
@@ -40,6 +44,7 @@ final class DiskMonitor {
     /** Blocks while the disk stalls. */
     void testDisk(Consumer<Throwable> failureHandler) {
         tickCount.set(0);
+        testTimer.recordStart();
         try {
             logEnd.syncPosition();
             RaftFiles.requireFreeSpace(directory, MIN_FREE_BYTES);
@@ -49,7 +54,27 @@ final class DiskMonitor {
                 failureHandler.accept(e);
             }
         }
+        testTimer.recordEnd();
         tickCount.set(-1);
+    }
+
+    /** Times the log's queue of writes, which grows without any single write being slow if the disk cannot keep up. */
+    void measureFlush(RaftNode node) {
+        flushTimer.recordStart();
+        try {
+            node.syncLog();
+            // An idle log syncs nothing.
+            Utils.fsync(directory.toFile());
+        } catch (IOException | IllegalStateException e) {
+            // The node is closing, or testDisk reports the error.
+            LOG.debug("Cannot flush the log", e);
+        }
+        flushTimer.recordEnd();
+    }
+
+    /** Returns how long a write currently takes to become durable. */
+    long getDelayMs() {
+        return Math.max(testTimer.getDurationMs(), flushTimer.getDurationMs());
     }
 
     void recordTick() {

@@ -2,6 +2,7 @@ package io.mergeq.replication.raft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.util.Utils;
+import io.mergeq.protocol.raft.PeerStateResponse;
 import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -12,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * them. An election cannot prefer that peer: after a restart of all nodes, the replay begins only when a leader commits.
  *
  * <p>Also replaces a leader that lacks the link to a running voter with a peer that has every link. That voter otherwise
- * serves no client and falls behind without limit.
+ * serves no client and falls behind without limit. The {@link FitnessMonitor} requests further transfers.
  *
  * <p>The leader asks the peer to start an ordinary election, and leads until it sees the higher term. A lost request
  * therefore changes nothing. The successor has no earlier entries to apply, so it does not transfer the leadership again.
@@ -21,6 +22,7 @@ final class LeadershipTransfer implements PeriodicTasks.Action {
     private static final Logger LOG = LoggerFactory.getLogger(LeadershipTransfer.class);
 
     private static final long LINK_FAULT_TIMEOUT_MS = 2_000;
+    private static final long CATCH_UP_POLL_INTERVAL_MS = 10;
 
     private final RaftNode node;
     private final PeerPoller poller;
@@ -75,6 +77,26 @@ final class LeadershipTransfer implements PeriodicTasks.Action {
                                 == leader.logPosition().index())
                 .map(Map.Entry::getKey)
                 .findFirst();
+    }
+
+    /**
+     * Refuses proposals until {@code peerId} has the whole log and has had time to win. Under load it would otherwise lack entries
+     * that the other voters have, and lose the election.
+     */
+    void requestElectionAfterCatchUp(String peerId, long term, String reason) throws InterruptedException {
+        long deadlineMs = Utils.monotonicMs() + electionTimeout.getTimeoutMs();
+        node.pauseProposals(term, deadlineMs + electionTimeout.getTimeoutMs());
+        while (Utils.monotonicMs() < deadlineMs) {
+            // Proposals that were accepted earlier may still be on their way to the log.
+            Thread.sleep(CATCH_UP_POLL_INTERVAL_MS);
+            PeerStateResponse peer = poller.pollPeers().responses().get(peerId);
+            if (peer != null && peer.getLastLogIndex() >= node.getLastLogIndex()) {
+                node.pauseProposals(term, Utils.monotonicMs() + electionTimeout.getTimeoutMs());
+                requestElection(peerId, term, reason);
+                return;
+            }
+        }
+        node.pauseProposals(term, Utils.monotonicMs());
     }
 
     void requestElection(String peerId, long term, String reason) {

@@ -8,7 +8,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.mergeq.protocol.raft.RaftTransportGrpc;
 import io.mergeq.protocol.raft.ReadLogRequest;
@@ -61,10 +60,7 @@ final class LogCopier {
                         node.getLastLogIndex());
             }
         } catch (ExecutionException | InvalidProtocolBufferException | StatusRuntimeException e) {
-            String failure = sourceId + ": "
-                    + (Status.fromThrowable(e).getCode() == Status.Code.UNIMPLEMENTED
-                            ? "it runs an earlier release; upgrade it if no leader is elected"
-                            : RaftPeerClient.describeFailure(e));
+            String failure = sourceId + ": " + RaftPeerClient.describeFailure(e);
             if (!failure.equals(loggedFailure)) {
                 LOG.warn("Cannot copy the log of {}", failure);
                 loggedFailure = failure;

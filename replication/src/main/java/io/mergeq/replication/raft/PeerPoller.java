@@ -29,6 +29,7 @@ final class PeerPoller {
     private final IncarnationTable incarnations;
     private final AddressTable addresses;
     private final Map<String, Boolean> previousCallFailed = new ConcurrentHashMap<>();
+    private volatile Set<String> probedRemoteIds = Set.of();
 
     PeerPoller(
             RaftNode node,
@@ -43,6 +44,11 @@ final class PeerPoller {
         this.addresses = addresses;
     }
 
+    /** Makes the following polls ask which of {@code ids} each peer reaches. */
+    void setProbedRemoteIds(Set<String> ids) {
+        probedRemoteIds = ids;
+    }
+
     /** Waits at most {@link PeerStateClient#TIMEOUT_MS} for answers. */
     Result pollPeers() throws InterruptedException {
         return declareLost(Set.of());
@@ -55,6 +61,7 @@ final class PeerPoller {
                 .setSenderId(node.getMemberId())
                 .setIncarnations(incarnations.getEntries())
                 .setAddresses(addresses.getEntries())
+                .addAllProbedRemoteIds(probedRemoteIds)
                 .addAllLostIds(lostIds);
         Map<String, Future<PeerStateResponse>> calls = Maps.toMap(
                 transport.getPeerIds(),

@@ -1,5 +1,6 @@
 package io.mergeq.replication.raft;
 
+import com.google.common.collect.Maps;
 import io.mergeq.protocol.raft.PeerStateRequest;
 import io.mergeq.protocol.raft.PeerStateResponse;
 import java.util.function.BooleanSupplier;
@@ -12,6 +13,8 @@ record PeerStateReporter(
         AddressTable addresses,
         StorageRecovery recovery,
         ClusterRecovery clusterRecovery,
+        DiskMonitor disk,
+        RemoteProber prober,
         BooleanSupplier enforcesFences) {
     PeerStateResponse reportState(PeerStateRequest request) {
         // Fencing comes first, so that the state includes everything that the sender's earlier processes did here.
@@ -38,6 +41,10 @@ record PeerStateReporter(
                 .setIncarnations(incarnations.getEntries())
                 .setSenderIdInUse(incarnations.isActive(request.getSenderId()))
                 .setRecovering(recovery.isRecovering())
+                .setDiskDelayMs(disk.getDelayMs())
+                .addAllReachedRemoteIds(
+                        Maps.filterValues(prober.readResults(request.getProbedRemoteIdsList()), isReached -> isReached)
+                                .keySet())
                 .build();
     }
 }

@@ -130,6 +130,12 @@ record PollingRound(
                                 id -> Objects.requireNonNull(peerStates.get(id)).logPosition()));
     }
 
+    /** Returns whether {@code peerId} would not pass the leadership on to a {@linkplain #findBetterConnectedPeerId better connected} node. */
+    boolean keepsLeadershipByLinks(String peerId) {
+        return hasEveryLink(peerId)
+                || (hasLinkedQuorum(peerId) && getAnsweringIds().stream().noneMatch(this::hasEveryLink));
+    }
+
     private boolean hasEveryLink(String memberId) {
         return getLinkedIds(memberId)
                 .containsAll(Sets.intersection(

@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.util.Utils;
 import io.mergeq.replication.ManagedLog;
 import io.mergeq.replication.Membership;
 import io.mergeq.replication.MembershipService;
+import io.mergeq.replication.Remotes;
 import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.ReplicationException;
 import io.mergeq.replication.ReplicationException.Reason;
@@ -27,6 +28,7 @@ final class RaftLog<C> implements ManagedLog<C> {
     private final IncarnationTable incarnations;
     private final MembershipService members;
     private final PeriodicTasks tasks;
+    private final RemoteProber prober;
     private final LogEndFile logEnd;
     private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
 
@@ -37,7 +39,9 @@ final class RaftLog<C> implements ManagedLog<C> {
             IncarnationTable incarnations,
             MembershipService members,
             PeriodicTasks tasks,
+            RemoteProber prober,
             LogEndFile logEnd) {
+        this.prober = prober;
         this.logEnd = logEnd;
         this.node = node;
         this.readBarrier = readBarrier;
@@ -56,6 +60,10 @@ final class RaftLog<C> implements ManagedLog<C> {
         }
         if (!node.isLeaderInTerm(expectedTerm)) {
             return CompletableFuture.failedFuture(createNotLeaderError(expectedTerm));
+        }
+        if (node.areProposalsPaused(expectedTerm)) {
+            return CompletableFuture.failedFuture(
+                    new ReplicationException(Reason.NOT_LEADER, "this node is transferring the leadership"));
         }
         if (!pendingBytes.tryAcquire(byteCount)) {
             return CompletableFuture.failedFuture(new ReplicationException(
@@ -99,6 +107,11 @@ final class RaftLog<C> implements ManagedLog<C> {
     }
 
     @Override
+    public void setRemotes(Remotes remotes) {
+        prober.setRemotes(remotes);
+    }
+
+    @Override
     public Membership getMembership() {
         return node.getMembership();
     }
@@ -122,6 +135,7 @@ final class RaftLog<C> implements ManagedLog<C> {
     @Override
     public void close() {
         tasks.close();
+        prober.close();
         node.shutdown();
         try {
             node.join();

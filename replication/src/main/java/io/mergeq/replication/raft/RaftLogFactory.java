@@ -3,6 +3,7 @@ package io.mergeq.replication.raft;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.alipay.sofa.jraft.util.Utils;
+import io.mergeq.protocol.raft.PeerStateResponse;
 import io.mergeq.replication.LogStateMachine;
 import io.mergeq.replication.ManagedLog;
 import io.mergeq.replication.Membership;
@@ -13,6 +14,7 @@ import io.mergeq.replication.TransportOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 
 /** Assembles a {@link RaftLog} from its storage, restart gate, services and periodic tasks. */
 public final class RaftLogFactory {
@@ -84,9 +86,11 @@ public final class RaftLogFactory {
         LogCopier copier = new LogCopier(node, transport);
         LeadershipTransfer transfer = new LeadershipTransfer(node, poller, peers, electionTimeout);
         MembershipManager members = new MembershipManager(
-                node, incarnations, transfer, stateMachine::allowsMembershipChanges, options.demotionTimeout());
+                node, incarnations, transfer, stateMachine::areMembersUpgraded, options.demotionTimeout());
         ClusterRecovery clusterRecovery =
                 new ClusterRecovery(node, poller, incarnations, copier, reader, recovery, stateMachine);
+        RemoteProber prober = new RemoteProber(options.demotionTimeout());
+        FitnessMonitor fitness = new FitnessMonitor(node, poller, prober, disk, transfer, options.demotionTimeout());
         PeriodicTasks tasks = new PeriodicTasks();
         RaftLog<C> log = new RaftLog<>(
                 node,
@@ -95,6 +99,7 @@ public final class RaftLogFactory {
                 incarnations,
                 new RaftMembershipService(node, transport, addresses, members, clusterRecovery),
                 tasks,
+                prober,
                 logEnd);
         try {
             loadStorage(node, options, nodeOptions, adapter);
@@ -112,7 +117,9 @@ public final class RaftLogFactory {
                             addresses,
                             recovery,
                             clusterRecovery,
-                            () -> gate.hasPassed() && stateMachine.allowsFences()),
+                            disk,
+                            prober,
+                            () -> gate.hasPassed() && stateMachine.areMembersUpgraded()),
                     reader,
                     members,
                     disk));
@@ -142,18 +149,22 @@ public final class RaftLogFactory {
             disk.testDisk(adapter::reportFatalError);
             incarnations.findWriteFailure().or(addresses::findWriteFailure).ifPresent(adapter::reportFatalError);
         });
+        tasks.scheduleTask("log flush", DiskMonitor.TEST_INTERVAL, () -> disk.measureFlush(node));
+        tasks.scheduleTask("suspected remotes", Duration.ofSeconds(1), fitness::updateSuspectedRemotes);
         tasks.scheduleTask("read probe", ReadProbe.INTERVAL, readProbe);
         tasks.scheduleTask("peer routes", MEMBERSHIP_POLL_INTERVAL, addresses::updateTransport);
         tasks.scheduleTask("leadership transfer", CHECK_INTERVAL, transfer);
         ReplicatorWatchdog watchdog = new ReplicatorWatchdog(node, scheduler);
         tasks.scheduleTask("membership", MEMBERSHIP_POLL_INTERVAL, () -> {
             if (gate.hasBound()) {
-                PollingRound round = poller.createRound(poller.pollPeers().responses());
+                Map<String, PeerStateResponse> responses = poller.pollPeers().responses();
+                PollingRound round = poller.createRound(responses);
                 watchdog.observeRound(round.withoutRelayedPeers());
                 peers.observeRound(round);
                 transfer.observeRound(round);
                 members.observeRound(round);
                 clusterRecovery.observeRound(round);
+                fitness.observeRound(round, responses);
             }
         });
         tasks.scheduleTask("idle snapshots", MEMBERSHIP_POLL_INTERVAL, reader::closeIdleSnapshots);

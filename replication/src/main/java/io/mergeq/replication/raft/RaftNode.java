@@ -39,6 +39,9 @@ final class RaftNode extends NodeImpl {
     private final RestartGate gate;
     private final Membership configuredMembership;
     private boolean wasCandidate;
+    private volatile ProposalPause pause = new ProposalPause(0, 0);
+
+    private record ProposalPause(long term, long endMs) {}
 
     RaftNode(String groupId, String memberId, RestartGate gate, Membership configuredMembership) {
         super(groupId, RaftSettings.createPeerId(memberId));
@@ -66,6 +69,16 @@ final class RaftNode extends NodeImpl {
 
     boolean isLeaderInTerm(long term) {
         return readLocked(() -> isLeader(false) && getTerm() == term);
+    }
+
+    /** Makes {@link #areProposalsPaused} true for {@code term} until the monotonic time {@code endMs}. */
+    void pauseProposals(long term, long endMs) {
+        pause = new ProposalPause(term, endMs);
+    }
+
+    boolean areProposalsPaused(long term) {
+        ProposalPause current = pause;
+        return current.term == term && Utils.monotonicMs() < current.endMs;
     }
 
     /** Returns whether this node leads and has not applied all committed entries of earlier terms. */

@@ -9,10 +9,13 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
+import com.google.common.util.concurrent.ForwardingFuture;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,6 +75,30 @@ final class VerifyingSnapshotStorage extends LocalSnapshotStorage {
     }
 
     private final class DownloadCopier extends LocalSnapshotCopier {
+        /**
+         * SOFAJRaft's {@code cancel} interrupts the download's thread, which makes a sync fail like a broken disk, and lets the
+         * next download start beside that thread. It also ends the running transfer and skips the others, which suffices.
+         */
+        @Override
+        public void start() {
+            super.start();
+            try {
+                Future<?> download = (Future<?>) FieldUtils.readField(this, "future", true);
+                FieldUtils.writeField(this, "future", ignoreCancellation(download), true);
+            } catch (IllegalAccessException e) {
+                throw new IllegalStateException("cannot access the thread of a download", e);
+            }
+        }
+
+        private static <T> Future<T> ignoreCancellation(Future<T> future) {
+            return new ForwardingFuture.SimpleForwardingFuture<>(future) {
+                @Override
+                public boolean cancel(boolean mayInterruptIfRunning) {
+                    return false;
+                }
+            };
+        }
+
         /** SOFAJRaft calls this once, and closes the reader only after an error. A second close would delete a live snapshot. */
         @Override
         public @Nullable SnapshotReader getReader() {

@@ -31,6 +31,9 @@ final class ListStateMachine implements LogStateMachine<String> {
     /** Runs before each batch of entries is applied. */
     volatile Runnable applyHook = () -> {};
 
+    /** Runs before each verification of a snapshot. */
+    volatile Runnable verificationHook = () -> {};
+
     synchronized List<String> getValues() {
         return List.copyOf(values);
     }
@@ -56,12 +59,7 @@ final class ListStateMachine implements LogStateMachine<String> {
     }
 
     @Override
-    public boolean allowsFences() {
-        return !hasOldMember;
-    }
-
-    @Override
-    public boolean allowsMembershipChanges() {
+    public boolean areMembersUpgraded() {
         return !hasOldMember;
     }
 
@@ -107,6 +105,7 @@ final class ListStateMachine implements LogStateMachine<String> {
 
     @Override
     public void verifySnapshot(Path directory, List<Path> files) throws IOException {
+        verificationHook.run();
         if (verificationError != null) {
             failedVerificationCount.incrementAndGet();
             throw new IOException(verificationError);

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.alipay.sofa.jraft.core.Replicator;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.util.ThreadId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.commons.lang3.reflect.MethodUtils;
 import org.junit.jupiter.api.Test;
@@ -149,6 +153,31 @@ class SnapshotTransferTest extends ClusterFixture {
         cluster.commitUntilSnapshot();
 
         TestCluster.waitUntil(() -> Files.notExists(download));
+        cluster.assertConsistent();
+    }
+
+    /** The storage takes its lock after it has verified a download, and before it renames and syncs it. */
+    @Test
+    void cancellationWhileADownloadIsStoredIsNoDiskError() throws Exception {
+        TestNode learner = startDownloadingLearner();
+        RaftNode node = (RaftNode) FieldUtils.readField(learner.log(), "node", true);
+        Object storage = node.getSnapshotExecutor().getSnapshotStorage();
+        ReentrantLock lock = (ReentrantLock) FieldUtils.readField(storage, "lock", true);
+        SnapshotCopier copier = (SnapshotCopier) FieldUtils.readField(storage, "copier", true);
+        CompletableFuture<Thread> downloadThread = new CompletableFuture<>();
+        learner.state().verificationHook = () -> downloadThread.complete(Thread.currentThread());
+
+        lock.lock();
+        try {
+            TestCluster.waitUntil(() -> downloadThread.isDone() && lock.hasQueuedThread(downloadThread.join()));
+            copier.cancel();
+        } finally {
+            lock.unlock();
+        }
+
+        TestCluster.waitUntil(() -> learner.log().getStatus().ready() || learner.state().fatalError != null);
+        assertThat(learner.state().fatalError).isNull();
+        assertThat(copier.getRaftError()).isEqualTo(RaftError.ECANCELED);
         cluster.assertConsistent();
     }
 

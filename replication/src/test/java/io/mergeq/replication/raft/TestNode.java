@@ -8,7 +8,6 @@ import io.mergeq.replication.ManagedLog;
 import io.mergeq.replication.MembershipService;
 import io.mergeq.replication.NodeTransport;
 import io.mergeq.replication.RaftLogOptions;
-import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.TransportOptions;
 import java.io.IOException;
 import java.util.List;
@@ -16,11 +15,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** One running in-process node. */
 record TestNode(
-        String id,
-        NodeTransport transport,
-        ReplicatedLog<String> log,
-        MembershipService members,
-        ListStateMachine state)
+        String id, NodeTransport transport, ManagedLog<String> log, MembershipService members, ListStateMachine state)
         implements AutoCloseable {
     static TestNode start(TransportOptions transportOptions, RaftLogOptions logOptions) throws IOException {
         // SOFAJRaft refuses a second node with the same id in one process, which tests of replacement need.

@@ -6,6 +6,7 @@ import static io.mergeq.simulator.generator.LoadParameter.BREAKAGE_START_S;
 import static io.mergeq.simulator.generator.LoadParameter.BUDGET;
 import static io.mergeq.simulator.generator.LoadParameter.CANCEL_DELAY_S;
 import static io.mergeq.simulator.generator.LoadParameter.CANCEL_RATE;
+import static io.mergeq.simulator.generator.LoadParameter.FIXED_COST_SHARE;
 import static io.mergeq.simulator.generator.LoadParameter.HINT_ERROR_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.HINT_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.HOURS;
@@ -18,6 +19,8 @@ import static io.mergeq.simulator.generator.LoadParameter.OUTAGE_START_S;
 import static io.mergeq.simulator.generator.LoadParameter.PACKAGE_GRAPH;
 import static io.mergeq.simulator.generator.LoadParameter.REPORT_FAILED_TARGETS;
 import static io.mergeq.simulator.generator.LoadParameter.STACK_RATE;
+import static io.mergeq.simulator.generator.LoadParameter.TEST_REPORTS;
+import static io.mergeq.simulator.generator.LoadParameter.WORKER_SLOTS;
 
 import io.mergeq.api.simulation.Incident;
 import io.mergeq.api.simulation.SimulatedHints;
@@ -107,7 +110,11 @@ public final class WorkloadGenerator {
                 List.of(),
                 load.getValue(HINT_RATE) == 0
                         ? null
-                        : new SimulatedHints(load.getValue(HINT_RATE), load.getValue(HINT_ERROR_RATE)));
+                        : new SimulatedHints(load.getValue(HINT_RATE), load.getValue(HINT_ERROR_RATE)),
+                load.getValue(FIXED_COST_SHARE) == 1 ? null : load.getValue(FIXED_COST_SHARE),
+                load.getValue(TEST_REPORTS) != 0,
+                load.getInteger(WORKER_SLOTS) == 0 ? null : load.getInteger(WORKER_SLOTS),
+                null);
     }
 
     private static List<Incident> createIncidents(LoadDescription load, TargetRanking ranking) {

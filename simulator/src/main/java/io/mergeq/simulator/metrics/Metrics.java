@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The result of running a workload. Latencies are nearest-rank percentiles in minutes over the changes submitted after
  * the warm-up, and null if there is no such change. Fractional values are rounded to two decimals.
  *
+ * @param smallQueueP99Min {@code p99Min} of the queues that have under 1% of the changes
+ * @param normalPriorityP99Min {@code p99Min} without the changes of low priority
  * @param failP95Min the 95th percentile of the time from submission to failure
  * @param falseRejections the failed changes that have no active defect on the mainline and whose parent, if any, landed
  * @param intermittentLanded the landed changes that have an intermittent defect
@@ -28,6 +30,9 @@ public record Metrics(
         @Nullable Double p50Min,
         @Nullable Double p95Min,
         @Nullable Double p99Min,
+        @Nullable Double smallQueueP99Min,
+        @Nullable Double normalPriorityP99Min,
+        @Nullable Double maxMin,
         @Nullable Double failP95Min,
         int falseRejections,
         int intermittentLanded,
@@ -45,6 +50,9 @@ public record Metrics(
                 computeMedian(runs, Metrics::p50Min),
                 computeMedian(runs, Metrics::p95Min),
                 computeMedian(runs, Metrics::p99Min),
+                computeMedian(runs, Metrics::smallQueueP99Min),
+                computeMedian(runs, Metrics::normalPriorityP99Min),
+                computeMedian(runs, Metrics::maxMin),
                 computeMedian(runs, Metrics::failP95Min),
                 computeMedianCount(runs, Metrics::falseRejections),
                 computeMedianCount(runs, Metrics::intermittentLanded),

@@ -2,7 +2,9 @@ package io.mergeq.simulator.metrics;
 
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.Priority;
+import io.mergeq.core.model.QueueName;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
 import java.util.HashMap;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Accumulates the {@link Metrics} of one run from its events. Build events must arrive in time order. */
 public final class MetricsCollector {
+    private static final double SMALL_QUEUE_SHARE = 0.01;
+
     private record Outcome(FinalState state, double timeS, int index) {}
 
     private final Workload workload;
@@ -64,7 +68,11 @@ public final class MetricsCollector {
     public Metrics computeMetrics() {
         int changeCount = workload.changes().size();
         double divisor = Math.max(1, changeCount);
-        double[] landLatenciesS = getSortedLatenciesS(FinalState.LANDED);
+        double[] landLatenciesS = getSortedLatenciesS(FinalState.LANDED, change -> true);
+        Map<QueueName, Long> queueSizes = workload.changes().stream()
+                .collect(Collectors.groupingBy(WorkloadChange::toQueueName, Collectors.counting()));
+        Predicate<WorkloadChange> isInSmallQueue =
+                change -> queueSizes.getOrDefault(change.toQueueName(), 0L) < SMALL_QUEUE_SHARE * changeCount;
         return new Metrics(
                 changeCount,
                 (int) getChanges(FinalState.LANDED).count(),
@@ -73,7 +81,11 @@ public final class MetricsCollector {
                 getPercentileMin(landLatenciesS, 0.5),
                 getPercentileMin(landLatenciesS, 0.95),
                 getPercentileMin(landLatenciesS, 0.99),
-                getPercentileMin(getSortedLatenciesS(FinalState.FAILED), 0.95),
+                getPercentileMin(getSortedLatenciesS(FinalState.LANDED, isInSmallQueue), 0.99),
+                getPercentileMin(
+                        getSortedLatenciesS(FinalState.LANDED, change -> change.toPriority() == Priority.NORMAL), 0.99),
+                getPercentileMin(landLatenciesS, 1),
+                getPercentileMin(getSortedLatenciesS(FinalState.FAILED, change -> true), 0.95),
                 countFalseRejections(),
                 (int) getChanges(FinalState.LANDED)
                         .filter(MetricsCollector::hasIntermittentDefect)
@@ -128,8 +140,9 @@ public final class MetricsCollector {
         return workload.changes().stream().filter(change -> hasState(change.id(), state));
     }
 
-    private double[] getSortedLatenciesS(FinalState state) {
+    private double[] getSortedLatenciesS(FinalState state, Predicate<WorkloadChange> filter) {
         return getChanges(state)
+                .filter(filter)
                 .filter(change -> change.submitS() >= workload.header().warmupS())
                 .mapToDouble(change ->
                         Objects.requireNonNull(outcomes.get(change.id())).timeS() - change.submitS())

@@ -2,6 +2,7 @@ package io.mergeq.simulator.workload;
 
 import io.mergeq.api.simulation.SimulationEnvironment;
 import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.core.model.QueueName;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -13,6 +14,11 @@ public record Workload(WorkloadHeader header, List<WorkloadChange> changes) {
 
     public Workload withBudget(int budget) {
         return new Workload(header.withBudget(budget), changes);
+    }
+
+    /** Returns the queues of the changes, in order of their first change. */
+    public List<QueueName> listQueues() {
+        return changes.stream().map(WorkloadChange::toQueueName).distinct().toList();
     }
 
     /** Returns the ground truth of {@code change} together with the header's values that the build model needs. */

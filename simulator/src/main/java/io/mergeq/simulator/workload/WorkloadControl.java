@@ -2,7 +2,7 @@ package io.mergeq.simulator.workload;
 
 import io.mergeq.api.simulation.FieldChecks;
 import io.mergeq.core.command.Control;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import org.jspecify.annotations.Nullable;
 
 /**

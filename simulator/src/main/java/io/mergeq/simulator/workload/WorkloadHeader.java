@@ -7,6 +7,7 @@ import io.mergeq.api.simulation.FieldChecks;
 import io.mergeq.api.simulation.Incident;
 import io.mergeq.api.simulation.SimulatedFarm;
 import io.mergeq.api.simulation.SimulatedHints;
+import io.mergeq.core.model.PassReuse;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param warmupS changes submitted before this time are excluded from latency percentiles
  * @param maxFailedTargets the most targets that a failed build names if {@code reportFailedTargets} is true
  * @param hints null if failed builds have no hints
+ * @param fixedCostShare see {@link SimulatedFarm#fixedCostShare}
+ * @param testReports see {@link SimulatedFarm#testReports}
+ * @param workerSlots the slots of each worker in a simulation, or null for one worker with the whole budget
+ * @param passReuse the setting of every queue in a simulation, or null for the default
  */
 public record WorkloadHeader(
         String format,
@@ -29,7 +34,11 @@ public record WorkloadHeader(
         int maxFailedTargets,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Incident> incidents,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<WorkloadControl> controls,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SimulatedHints hints) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SimulatedHints hints,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double fixedCostShare,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean testReports,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer workerSlots,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PassReuse passReuse) {
     public static final String FORMAT = "workload/1";
 
     public WorkloadHeader {
@@ -42,6 +51,12 @@ public record WorkloadHeader(
         incidents = List.copyOf(incidents);
         controls.forEach(control -> FieldChecks.requirePresent("controls element", control));
         controls = List.copyOf(controls);
+        if (fixedCostShare != null) {
+            FieldChecks.requireFraction("fixed_cost_share", fixedCostShare);
+        }
+        if (workerSlots != null) {
+            FieldChecks.requireRange("worker_slots", workerSlots, 1, Integer.MAX_VALUE);
+        }
     }
 
     /** Creates a header without controls and hints. */
@@ -66,6 +81,10 @@ public record WorkloadHeader(
                 maxFailedTargets,
                 incidents,
                 List.of(),
+                null,
+                null,
+                false,
+                null,
                 null);
     }
 
@@ -81,7 +100,11 @@ public record WorkloadHeader(
             @JsonProperty("max_failed_targets") @Nullable Integer maxFailedTargets,
             @JsonProperty("incidents") @Nullable List<Incident> incidents,
             @JsonProperty("controls") @Nullable List<WorkloadControl> controls,
-            @JsonProperty("hints") @Nullable SimulatedHints hints) {
+            @JsonProperty("hints") @Nullable SimulatedHints hints,
+            @JsonProperty("fixed_cost_share") @Nullable Double fixedCostShare,
+            @JsonProperty("test_reports") @Nullable Boolean testReports,
+            @JsonProperty("worker_slots") @Nullable Integer workerSlots,
+            @JsonProperty("pass_reuse") @Nullable PassReuse passReuse) {
         checkFormat(format);
         return new WorkloadHeader(
                 format,
@@ -94,11 +117,16 @@ public record WorkloadHeader(
                 Objects.requireNonNullElse(maxFailedTargets, 1),
                 Objects.requireNonNullElse(incidents, List.of()),
                 Objects.requireNonNullElse(controls, List.of()),
-                hints);
+                hints,
+                fixedCostShare,
+                Objects.requireNonNullElse(testReports, false),
+                workerSlots,
+                passReuse);
     }
 
     public SimulatedFarm createFarm() {
-        return new SimulatedFarm(SimulatedFarm.DEFAULT_MAINLINE_CHECK_S, 0, incidents, hints);
+        return new SimulatedFarm(
+                SimulatedFarm.DEFAULT_MAINLINE_CHECK_S, 0, incidents, hints, fixedCostShare, testReports);
     }
 
     WorkloadHeader withBudget(int newBudget) {
@@ -113,7 +141,11 @@ public record WorkloadHeader(
                 maxFailedTargets,
                 incidents,
                 controls,
-                hints);
+                hints,
+                fixedCostShare,
+                testReports,
+                workerSlots,
+                passReuse);
     }
 
     public WorkloadHeader withControls(List<WorkloadControl> newControls) {
@@ -128,7 +160,11 @@ public record WorkloadHeader(
                 maxFailedTargets,
                 incidents,
                 newControls,
-                hints);
+                hints,
+                fixedCostShare,
+                testReports,
+                workerSlots,
+                passReuse);
     }
 
     private static void checkFormat(@Nullable String format) {

@@ -1,6 +1,7 @@
 package io.mergeq.simulator.workload;
 
 import io.mergeq.api.simulation.Defect;
+import io.mergeq.core.model.QueueName;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks each change of a workload against the changes before it. */
 final class WorkloadValidator {
     private final Map<String, WorkloadChange> earlierChanges = new HashMap<>();
+    private final Map<String, QueueName> queuesByTarget = new HashMap<>();
     private double previousSubmitS;
 
     /** Adds {@code change}, or throws an {@link IllegalArgumentException} that names the invalid field. */
@@ -18,6 +20,13 @@ final class WorkloadValidator {
         if (change.submitS() < previousSubmitS) {
             throw new IllegalArgumentException("submit_s must not be less than the previous change's %s, got %s"
                     .formatted(previousSubmitS, change.submitS()));
+        }
+        for (String target : change.targets()) {
+            QueueName queue = queuesByTarget.computeIfAbsent(target, unused -> change.toQueueName());
+            if (!queue.equals(change.toQueueName())) {
+                throw new IllegalArgumentException(
+                        "targets must not include a target of another queue, got " + target + " of queue " + queue);
+            }
         }
         if (change.parent() != null) {
             Set<String> targets = new HashSet<>(change.targets());

@@ -5,7 +5,7 @@ import static io.mergeq.simulator.TestWorkloads.createWorkload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.simulation.Defect;
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.model.FinalState;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadHeader;
 import java.util.List;
@@ -48,11 +48,11 @@ class MetricsCollectorTest {
     @Test
     void computesMediansOverDefinedValues() {
         List<Metrics> runs = Stream.of(9.0, 1.0, null, 2.0, 4.0)
-                .map(p99 -> new Metrics(5, 5, 0, 0, null, null, p99, null, 0, 0, 1, 1, 1))
+                .map(p99 -> new Metrics(5, 5, 0, 0, null, null, p99, null, null, null, null, 0, 0, 1, 1, 1))
                 .toList();
 
         assertThat(Metrics.computeMedians(runs))
-                .isEqualTo(new Metrics(5, 5, 0, 0, null, null, 3.0, null, 0, 0, 1, 1, 1));
+                .isEqualTo(new Metrics(5, 5, 0, 0, null, null, 3.0, null, null, null, null, 0, 0, 1, 1, 1));
     }
 
     @ParameterizedTest

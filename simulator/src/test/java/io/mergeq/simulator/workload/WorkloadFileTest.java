@@ -46,7 +46,7 @@ class WorkloadFileTest {
                                 30,
                                 1,
                                 List.of("v", "t"),
-                                new SimulatedFarm(1_110, 0, List.of(new Incident(4, 6, null, 1)), null))));
+                                new SimulatedFarm(1_110, 0, List.of(new Incident(4, 6, null, 1)), null, null, false))));
     }
 
     @Test

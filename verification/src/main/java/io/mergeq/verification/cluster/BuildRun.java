@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One execution of a build, as its worker recorded it.
  *
- * @param tree the changes on top of the mainline, with the head last
+ * @param tree the changes on top of the mainline, with the members last
  * @param endMs the earliest of the recorded stop, the session's last lease deadline and the worker's next start
  * @param result null if the worker recorded no stop
  * @param isEndKnown false if records that could hold the stop are missing

@@ -6,11 +6,13 @@ import static io.mergeq.verification.cluster.CheckException.requireTrue;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.verification.cluster.EventIndex.ChangeEvents;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -114,13 +116,16 @@ final class ClientCheck {
                         ChangeState.CANCELLED,
                         queue.cancelledCount())
                 .forEach((state, count) -> requireTrue(
-                        count == log.countTransitions(state, cursor),
+                        count
+                                == log.countTransitions(
+                                        Objects.requireNonNullElse(queue.queue(), QueueNames.DEFAULT), state, cursor),
                         "%s counts %d %s changes at event %d, but the log has %d",
                         operation,
                         count,
                         ApiJson.formatEnum(state),
                         cursor,
-                        log.countTransitions(state, cursor)));
+                        log.countTransitions(
+                                Objects.requireNonNullElse(queue.queue(), QueueNames.DEFAULT), state, cursor)));
         return new Observation(operation, cursor, cursor);
     }
 }

@@ -2,14 +2,14 @@ package io.mergeq.verification.cluster;
 
 import com.google.common.primitives.Longs;
 import io.mergeq.api.ChangeState;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.verification.log.EventHandlers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,7 +81,7 @@ public final class EventIndex {
     private final Map<String, BuildEvents> builds = new LinkedHashMap<>();
     private final Map<String, LogEvent.BuildFunded> buildsWithJobs = new HashMap<>();
     private final Map<String, String> passedRunsByBuild = new HashMap<>();
-    private final Map<ChangeState, List<Long>> cursorsByNewState = new EnumMap<>(ChangeState.class);
+    private final Map<Map.Entry<String, ChangeState>, List<Long>> cursorsByNewState = new HashMap<>();
     private final NavigableMap<Long, Restore> restoresByTimeMs = new TreeMap<>();
     private final Map<String, Long> closingTimesMsBySession = new HashMap<>();
     private final Consumer<LogEvent> dispatcher = createDispatcher();
@@ -117,7 +117,7 @@ public final class EventIndex {
                         closed -> closingTimesMsBySession.put(closed.session(), getTimeMs(lastEntry)))
                 .addHandler(LogEvent.ChangeAccepted.class, accepted -> {
                     changes.computeIfAbsent(accepted.change(), id -> new ChangeEvents()).acceptedCursor = lastCursor;
-                    getCursors(ChangeState.PENDING).add(lastCursor);
+                    recordTransition(ChangeState.PENDING);
                 })
                 .addHandler(
                         LogEvent.FailureDeferred.class,
@@ -151,9 +151,12 @@ public final class EventIndex {
                         LogEvent.ChangeHeld.class,
                         LogEvent.ChangeReleased.class,
                         LogEvent.BuildsInvalidated.class,
+                        LogEvent.ChangeSeparated.class,
                         LogEvent.FailuresDiscarded.class,
                         LogEvent.PassesRequired.class,
                         LogEvent.JobsRequired.class,
+                        LogEvent.TargetFailed.class,
+                        LogEvent.RunAdopted.class,
                         LogEvent.MainlineUpdated.class,
                         LogEvent.LandingBegun.class,
                         LogEvent.LandingAbandoned.class);
@@ -177,7 +180,9 @@ public final class EventIndex {
                     build.assumesLanded(),
                     build.assumesNotLanded(),
                     run.session(),
-                    run.worker());
+                    run.worker(),
+                    null,
+                    build.members());
             BuildEvents events = new BuildEvents(funding, lastCursor, getTimeMs(lastEntry), budget);
             events.job = run.job();
             builds.put(run.run(), events);
@@ -218,12 +223,16 @@ public final class EventIndex {
     Optional<Restore> findDiscardingRestore(BuildRun run) {
         long number = parseBuildNumber(run.build());
         long closedAtMs = closingTimesMsBySession.getOrDefault(run.session(), Long.MAX_VALUE);
+        // A restore closes the sessions at the time of the backup, and its first leader then starts a further epoch.
+        Restore closingRestore = restoresByTimeMs.get(closedAtMs);
         // The build numbers of the next epoch start at the time of the restore.
         return Optional.ofNullable(restoresByTimeMs.higherEntry(run.startMs()))
                 .map(Map.Entry::getValue)
                 .filter(restore -> number > restore.lastBuildNumber()
                         && number < restore.timeMs()
-                        && closedAtMs >= restore.timeMs());
+                        && (closedAtMs >= restore.timeMs()
+                                || (closingRestore != null
+                                        && closingRestore.lastBuildNumber() == restore.lastBuildNumber())));
     }
 
     /** Returns whether a slot was released because {@code run} had stopped, and not by the end of a session or a restore. */
@@ -245,9 +254,9 @@ public final class EventIndex {
         return lastCursor;
     }
 
-    /** Counts the changes that have entered {@code state} up to and including the event at {@code cursor}. */
-    long countTransitions(ChangeState state, long cursor) {
-        return Math.abs(Collections.binarySearch(getCursors(state), cursor) + 1);
+    /** Counts the changes of {@code queue}, or of {@link QueueNames#ALL}, that have entered {@code state} up to and including the event at {@code cursor}. */
+    long countTransitions(String queue, ChangeState state, long cursor) {
+        return Math.abs(Collections.binarySearch(getCursors(queue, state), cursor) + 1);
     }
 
     private void resolveChange(String id, ChangeState state) {
@@ -255,11 +264,16 @@ public final class EventIndex {
         change.finalCursor = lastCursor;
         change.state = state;
         change.verdict = lastEntry;
-        getCursors(state).add(lastCursor);
+        recordTransition(state);
     }
 
-    private List<Long> getCursors(ChangeState state) {
-        return cursorsByNewState.computeIfAbsent(state, unused -> new ArrayList<>());
+    private void recordTransition(ChangeState state) {
+        getCursors(lastEntry.queue(), state).add(lastCursor);
+        getCursors(QueueNames.ALL, state).add(lastCursor);
+    }
+
+    private List<Long> getCursors(String queue, ChangeState state) {
+        return cursorsByNewState.computeIfAbsent(Map.entry(queue, state), unused -> new ArrayList<>());
     }
 
     /** Returns the number in a build id, or 0 if {@code id} is malformed. */

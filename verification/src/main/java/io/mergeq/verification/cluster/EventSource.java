@@ -1,8 +1,11 @@
 package io.mergeq.verification.cluster;
 
+import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ApiLimits;
+import io.mergeq.api.ErrorCode;
 import io.mergeq.api.EventPage;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.api.events.LogEntry;
@@ -27,13 +30,21 @@ public interface EventSource {
     }
 
     /** Returns the log of a running cluster, which counts as busy if any event follows this call. */
-    static EventSource fromCluster(QueueClient client) {
+    static EventSource fromCluster(QueueClient defaultClient) {
+        QueueClient client = defaultClient.getQueueSummary().queueCount() == null
+                ? defaultClient
+                : defaultClient.forQueue(QueueNames.ALL);
         long initialCursor = client.getQueueSummary().eventCursor();
         return consumer -> {
             QueueSummary queue = client.getQueueSummary();
             for (long cursor = 0; cursor < queue.eventCursor(); ) {
                 int limit = (int) Math.min(ApiLimits.MAX_EVENT_PAGE_SIZE, queue.eventCursor() - cursor);
                 EventPage page = client.getEvents(cursor, limit, Duration.ZERO);
+                if (page.cursors() != null) {
+                    throw new ApiException(
+                            ErrorCode.PERMISSION_DENIED,
+                            "the event log has queues that this user may not read; use an administrator's configuration");
+                }
                 page.events().forEach(consumer);
                 cursor = page.nextCursor();
             }

@@ -6,12 +6,13 @@ import com.google.common.collect.Iterables;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.verification.cluster.EventIndex.BuildEvents;
 import io.mergeq.verification.cluster.EventIndex.ChangeEvents;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** P2 as the workers recorded it. */
 record WorkerResultCheck(RunRecords records, WorkerRuns runs) {
@@ -25,7 +26,16 @@ record WorkerResultCheck(RunRecords records, WorkerRuns runs) {
         List<LogEntry> landings = records.log().listLandings();
         landings.forEach(entry -> checkLandedTree((LogEvent.ChangeLanded) entry.event()));
         runs.requireAllWorkers();
-        return "each of " + landings.size() + " landings has a build that a worker ran and passed on that tree";
+        long ciCount = landings.stream()
+                .map(entry -> records.log().getPassedRun(((LogEvent.ChangeLanded) entry.event()).build()))
+                .filter(run -> records.log()
+                        .findBuild(run)
+                        .filter(WorkerRuns::isOnTeamCi)
+                        .isPresent())
+                .count();
+        return "each of " + (landings.size() - ciCount)
+                + " landings has a build that a worker ran and passed on that tree"
+                + (ciCount == 0 ? "" : "; " + ciCount + " more passed on the team's CI, which only the log records");
     }
 
     private void checkResult(BuildEvents build) {
@@ -48,7 +58,9 @@ record WorkerResultCheck(RunRecords records, WorkerRuns runs) {
                 run.result());
         Set<String> tree = Set.copyOf(run.tree());
         requireTrue(
-                funding.head().equals(Iterables.getLast(run.tree(), ChangeId.MAINLINE.value()))
+                (funding.members() == null
+                                ? funding.head().equals(Iterables.getLast(run.tree(), ChangeId.MAINLINE.value()))
+                                : tree.containsAll(funding.members()))
                         && tree.containsAll(funding.assumesLanded())
                         && Collections.disjoint(tree, funding.assumesNotLanded()),
                 "build %s ran the tree %s, which differs from its funded path",
@@ -58,11 +70,21 @@ record WorkerResultCheck(RunRecords records, WorkerRuns runs) {
 
     private void checkLandedTree(LogEvent.ChangeLanded landed) {
         BuildRun run = runs.findRun(records.log().getPassedRun(landed.build()));
-        for (String id : run == null ? List.<String>of() : run.tree()) {
-            ChangeEvents member = records.log().getChange(id);
+        if (run == null) {
+            return;
+        }
+        List<String> groupMembers = records.log()
+                .findBuild(run.build())
+                .map(build -> build.funding.members())
+                .orElse(List.of());
+        long completionCursor = Stream.concat(Stream.of(landed.change()), groupMembers.stream())
+                .mapToLong(id -> records.log().getChange(id).finalCursor)
+                .max()
+                .orElseThrow();
+        for (String id : run.tree()) {
+            ChangeEvents treeChange = records.log().getChange(id);
             requireTrue(
-                    member.state == ChangeState.LANDED
-                            && member.finalCursor <= records.log().getChange(landed.change()).finalCursor,
+                    treeChange.state == ChangeState.LANDED && treeChange.finalCursor <= completionCursor,
                     "change %s landed from build %s, whose tree has %s, which had not landed",
                     landed.change(),
                     landed.build(),

@@ -2,6 +2,7 @@ package io.mergeq.verification.cluster;
 
 import static io.mergeq.verification.cluster.CheckException.requireRecords;
 
+import io.mergeq.core.model.WorkerSession;
 import io.mergeq.verification.cluster.EventIndex.BuildEvents;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -69,9 +70,14 @@ final class WorkerRuns {
         return records.activity().recordedWorkers().contains(build.funding.worker());
     }
 
+    /** No worker records such a run, so only the checks of the log cover it. */
+    static boolean isOnTeamCi(BuildEvents build) {
+        return WorkerSession.TEAM_CI.workerName().equals(build.funding.worker());
+    }
+
     void requireAllWorkers() {
         List<String> names = records.log().getBuilds().stream()
-                .filter(build -> !isWorkerRecorded(build))
+                .filter(build -> !isOnTeamCi(build) && !isWorkerRecorded(build))
                 .map(build -> String.valueOf(build.funding.worker()))
                 .distinct()
                 .sorted()

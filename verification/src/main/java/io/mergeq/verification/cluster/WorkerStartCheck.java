@@ -2,7 +2,7 @@ package io.mergeq.verification.cluster;
 
 import static io.mergeq.verification.cluster.CheckException.requireTrue;
 
-import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.model.BuildKind;
 import io.mergeq.verification.cluster.WorkerRuns.FundedRun;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** P6 as the workers recorded it. */
 record WorkerStartCheck(RunRecords records, WorkerRuns runs) {
     private record PathKey(
-            String kind, List<String> tree, @Nullable String job) {}
+            String kind,
+            List<String> tree,
+            @Nullable List<String> members,
+            @Nullable String job) {}
 
     String checkStarts() {
         Set<String> startedBuilds = new HashSet<>();
@@ -39,7 +42,11 @@ record WorkerStartCheck(RunRecords records, WorkerRuns runs) {
                 continue;
             }
             List<FundedRun> running = runningByPath.computeIfAbsent(
-                    new PathKey(started.run().kind(), started.run().tree(), started.events().job),
+                    new PathKey(
+                            started.run().kind(),
+                            started.run().tree(),
+                            started.events().funding.members(),
+                            started.events().job),
                     unused -> new ArrayList<>());
             running.removeIf(
                     other -> !runs.isRunningAt(other.run(), started.run().startMs()));

@@ -3,17 +3,17 @@ package io.mergeq.verification.log;
 import static io.mergeq.verification.log.ViolationException.requireTrue;
 
 import io.mergeq.api.events.LogEvent;
+import java.util.Objects;
 
 /** P3, as the coordinator's ledger records it. */
 final class BudgetCheck implements PromiseCheck {
     private final LogState state;
     private final boolean isFixed;
-    private int budget;
 
-    /** Creates a check that starts from {@code budget}, which the log may replace unless {@code isFixed}. */
-    BudgetCheck(LogState state, int budget, boolean isFixed) {
+    /** Creates a check that lets the log replace the budget unless {@code isFixed}. */
+    BudgetCheck(LogState state, boolean isFixed) {
         this.state = state;
-        this.budget = budget;
+
         this.isFixed = isFixed;
     }
 
@@ -29,17 +29,28 @@ final class BudgetCheck implements PromiseCheck {
         } else if (event instanceof LogEvent.BudgetChanged changed) {
             setBudget(changed.budget());
         } else if (event instanceof LogEvent.JobStarted started) {
-            requireTrue(state.chargedSlotCount < budget, "run %s exceeds the budget of %d", started.run(), budget);
+            requireFreeSlot("run", started.run());
+        } else if (event instanceof LogEvent.QueueSet set) {
+            state.cluster.maxSlotsByQueue.put(
+                    set.name(), Objects.requireNonNullElse(set.maxSlots(), Integer.MAX_VALUE));
         }
     }
 
     @Override
     public void onBuildFunded(LoggedBuild build) {
-        requireTrue(state.chargedSlotCount < budget, "build %s exceeds the budget of %d", build, budget);
+        requireFreeSlot("build", build.id);
+    }
+
+    private void requireFreeSlot(String noun, String id) {
+        int budget = state.cluster.budget;
+        requireTrue(state.cluster.chargedSlotCount < budget, "%s %s exceeds the budget of %d", noun, id, budget);
+        int maxSlots = state.cluster.maxSlotsByQueue.getOrDefault(state.name.value(), Integer.MAX_VALUE);
+        requireTrue(state.chargedSlotCount < maxSlots, "%s %s exceeds the max_slots of %d", noun, id, maxSlots);
     }
 
     private void setBudget(int newBudget) {
+        int budget = state.cluster.budget;
         requireTrue(!isFixed || newBudget == budget, "budget %d differs from the workload's %d", newBudget, budget);
-        budget = newBudget;
+        state.cluster.budget = newBudget;
     }
 }

@@ -2,10 +2,12 @@ package io.mergeq.verification.log;
 
 import static io.mergeq.verification.log.ViolationException.requireTrue;
 
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
 import io.mergeq.worker.simulated.SimulatedBuild;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Checks each build's result and duration, and each landing, against the workload's ground truth. */
@@ -13,6 +15,9 @@ final class BuildModelCheck implements PromiseCheck {
     private final LogState state;
     private final GroundTruth truth;
     private final RunConditions conditions;
+
+    /** The ids of the members of each passed group, which land together. */
+    private final Map<String, List<String>> membersByGroup = new HashMap<>();
 
     BuildModelCheck(LogState state, GroundTruth truth, RunConditions conditions) {
         this.state = state;
@@ -29,6 +34,13 @@ final class BuildModelCheck implements PromiseCheck {
     public void onBuildFinished(LoggedBuild build, BuildResult result, List<String> failedTargets) {
         if (result == BuildResult.LOST) {
             requireTrue(conditions.isCluster(), "build %s is lost in a simulation without faults", build);
+            return;
+        }
+        if (build.isGroup && result == BuildResult.PASSED) {
+            membersByGroup.put(
+                    build.id, build.members.stream().map(member -> member.id).toList());
+        }
+        if (state.isPartialGroup(build)) {
             return;
         }
         SimulatedBuild expected = Objects.requireNonNull(build.expected);
@@ -61,9 +73,11 @@ final class BuildModelCheck implements PromiseCheck {
 
     @Override
     public void onChangeLanded(LoggedChange change, String buildId) {
+        List<String> memberIds = membersByGroup.getOrDefault(buildId, List.of());
         requireTrue(
                 truth.getChange(change.id).simulation().defects().stream()
-                        .noneMatch(defect -> defect.probability() == null && defect.isActiveIn(state::isLanded)),
+                        .noneMatch(defect -> defect.probability() == null
+                                && defect.isActiveIn(id -> state.isLanded(id) || memberIds.contains(id))),
                 "a defect of change %s reaches the mainline",
                 change);
     }

@@ -10,16 +10,24 @@ import java.util.function.Consumer;
 
 /** Dispatches events by type. Each type must be handled or ignored by name, so a new one fails every test of a checker. */
 public final class EventHandlers {
-    /** The types on which no promise depends. */
+    /** The types that do not change the state of a change or a build. */
     private static final List<Class<? extends LogEvent>> INFORMATIONAL_TYPES = List.of(
             LogEvent.UrgencyChanged.class,
+            LogEvent.ConfirmationRequired.class,
+            LogEvent.ChangesConfirmed.class,
             LogEvent.LandingPaused.class,
             LogEvent.LandingResumed.class,
+            LogEvent.RollbackDecided.class,
+            LogEvent.TestQuarantined.class,
+            LogEvent.TestQuarantineEnded.class,
             LogEvent.WorkerDrainChanged.class,
+            LogEvent.QueueSet.class,
+            LogEvent.QueueRemoved.class,
             LogEvent.SessionSuspicionChanged.class,
             LogEvent.MainlineBroken.class,
             LogEvent.MainlineVerified.class,
             LogEvent.FailureDeferred.class,
+            LogEvent.FailureConfirmed.class,
             LogEvent.WorkerQuarantined.class,
             LogEvent.WorkerReinstated.class,
             LogEvent.OutageBegan.class,

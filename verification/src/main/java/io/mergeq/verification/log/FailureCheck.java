@@ -2,10 +2,13 @@ package io.mergeq.verification.log;
 
 import static io.mergeq.verification.log.ViolationException.requireTrue;
 
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.api.events.LogEvent;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that each failed change has evidence against it, and fewer matching passes than it needs. */
 final class FailureCheck implements PromiseCheck {
@@ -15,13 +18,31 @@ final class FailureCheck implements PromiseCheck {
 
     private final LogState state;
 
-    FailureCheck(LogState state) {
+    /** Null for a replay, whose log omits the builds of other clients, which may be the evidence. */
+    private final @Nullable ConfirmationCheck confirmations;
+
+    FailureCheck(LogState state, boolean hasAllBuilds) {
         this.state = state;
+        this.confirmations = hasAllBuilds ? new ConfirmationCheck(state) : null;
     }
 
     @Override
     public Promise getPromise() {
         return new Promise("failures", "A change fails only on its own matching build or with its stack parent");
+    }
+
+    @Override
+    public void onEvent(LogEvent event) {
+        if (confirmations != null) {
+            confirmations.observeEvent(event);
+        }
+    }
+
+    @Override
+    public void onBuildFinished(LoggedBuild build, BuildResult result, List<String> failedTargets) {
+        if (confirmations != null && result == BuildResult.PASSED) {
+            confirmations.observePass(build);
+        }
     }
 
     @Override
@@ -32,6 +53,7 @@ final class FailureCheck implements PromiseCheck {
         if (GIT_REASONS.contains(reason)) {
             requireTrue(
                     change.fundedBuildCount == 0
+                            || (reason.equals("empty_diff") && change.wasContained)
                             || (reason.equals("merge_conflict") && endsRewriteConflict(change))
                             || state.findPendingDependencies(change).isEmpty(),
                     "change %s fails with %s before its dependencies are final",
@@ -61,6 +83,9 @@ final class FailureCheck implements PromiseCheck {
                         < change.requiredPassCount,
                 "change %s fails despite a passed build whose assumptions hold",
                 change);
+        if (confirmations != null) {
+            confirmations.checkVerdict(change, reason.equals("builds_lost") ? BuildResult.LOST : BuildResult.FAILED);
+        }
     }
 
     /** A change that no longer merges after a force-push is released and failed in one transition. */

@@ -3,7 +3,9 @@ package io.mergeq.verification.log;
 import static io.mergeq.verification.log.ViolationException.requireTrue;
 
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.model.FinalState;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** P1. It also ensures that every change id that the other checks resolve is known. */
@@ -23,7 +25,9 @@ final class FinalStateCheck implements PromiseCheck {
     public void onEvent(LogEvent event) {
         if (event instanceof LogEvent.ChangeAccepted accepted) {
             requireTrue(
-                    !state.changes.containsKey(accepted.change()), "change %s is accepted twice", accepted.change());
+                    !state.cluster.acceptedChangeIds.contains(accepted.change()),
+                    "change %s is accepted twice",
+                    accepted.change());
             requireAccepted(accepted.parent());
             return;
         }
@@ -41,6 +45,7 @@ final class FinalStateCheck implements PromiseCheck {
                     String.valueOf(moved.before()));
         }
         if (event instanceof LogEvent.BuildFunded funded) {
+            Objects.requireNonNullElse(funded.members(), List.<String>of()).forEach(this::requireAccepted);
             funded.assumesLanded().forEach(this::requireAccepted);
             funded.assumesNotLanded().forEach(this::requireAccepted);
         }

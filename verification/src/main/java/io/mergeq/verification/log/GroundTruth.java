@@ -2,10 +2,10 @@ package io.mergeq.verification.log;
 
 import io.mergeq.api.mapping.SimulationPayloads;
 import io.mergeq.api.simulation.SimulationSpec;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Payload;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Payload;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
 import io.mergeq.worker.simulated.BuildModel;
@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The workload of a log, indexed by change id. */
@@ -51,7 +52,7 @@ final class GroundTruth {
 
     /** Runs the build model on the tree that the log gives for {@code build}, which is being funded. */
     SimulatedBuild computeBuild(LoggedBuild build, LogState state) {
-        List<BuildRequest.TreeChange> tree = Stream.concat(build.included.stream(), Stream.of(build.head))
+        List<BuildRequest.TreeChange> tree = Stream.concat(build.included.stream(), build.members.stream())
                 .map(change -> new BuildRequest.TreeChange(new ChangeId(change.id), EMPTY_PAYLOAD))
                 .toList();
         Set<ChangeId> landedReferences = tree.stream()
@@ -74,6 +75,18 @@ final class GroundTruth {
                 landedReferrers,
                 Math.round(build.fundedAtS * 1000),
                 null);
+        if (!build.isGroup) {
+            request = request.withReusedTargets(build.reusedTargets);
+        } else {
+            List<BuildRequest.Member> members = IntStream.range(0, build.members.size())
+                    .mapToObj(index -> createMember(build.members.get(index).id, build.memberOrdinals.get(index)))
+                    .toList();
+            request = request.withGroupMembers(members)
+                    .withTargets(members.stream()
+                            .flatMap(member -> member.targets().stream())
+                            .distinct()
+                            .toList());
+        }
         return BuildModel.computeBuild(request, this::getSimulation);
     }
 
@@ -94,6 +107,10 @@ final class GroundTruth {
                         Math.round(check.fundedAtS * 1000),
                         null),
                 this::getSimulation);
+    }
+
+    private BuildRequest.Member createMember(String id, int ordinal) {
+        return new BuildRequest.Member(new ChangeId(id), ordinal, getChange(id).targets());
     }
 
     private SimulationSpec getSimulation(BuildRequest.TreeChange change) {

@@ -11,6 +11,7 @@ final class IntentCheck {
     private final Set<String> openMembers = new LinkedHashSet<>();
     private Set<String> changesFoundOnMainline = Set.of();
     private boolean hasRepository;
+    private boolean hasReturningMember;
 
     /** Returns whether the latest update of the mainline already holds {@code change}, which then needs no build. */
     boolean isFoundOnMainline(String change) {
@@ -26,8 +27,15 @@ final class IntentCheck {
             requireTrue(openMembers.isEmpty(), "intent %s begins while %s are landing", begun.intent(), openMembers);
             openMembers.addAll(begun.changes());
         } else if (event instanceof LogEvent.ChangeMoved moved) {
-            requireTrue(openMembers.isEmpty(), "change %s moves while %s are landing", moved.change(), openMembers);
+            // A requeued change is pushed alone, and returns to its index in the transition that lands it.
+            hasReturningMember = openMembers.equals(Set.of(moved.change()));
+            requireTrue(
+                    openMembers.isEmpty() || hasReturningMember,
+                    "change %s moves while %s are landing",
+                    moved.change(),
+                    openMembers);
         } else if (event instanceof LogEvent.LandingAbandoned) {
+            requireTrue(!hasReturningMember, "%s has moved in an intent that is abandoned", openMembers);
             openMembers.clear();
         } else if (event instanceof LogEvent.ChangeLanded landed) {
             requireTrue(
@@ -37,6 +45,7 @@ final class IntentCheck {
                     "change %s lands, but is not the next member of an open intent",
                     landed.change());
             openMembers.remove(landed.change());
+            hasReturningMember = false;
         } else if (event instanceof LogEvent.ChangeFailed
                 || event instanceof LogEvent.ChangeCancelled
                 || event instanceof LogEvent.ChangeHeld) {

@@ -1,9 +1,10 @@
 package io.mergeq.verification.log;
 
+import io.mergeq.api.ReusedPass;
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.worker.simulated.SimulatedBuild;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,21 @@ final class LoggedBuild {
     final double fundedAtS;
     final int ordinal;
 
+    /** The changes that the build tests, which end with the head. */
+    final List<LoggedChange> members;
+
+    /** Whether the log lists the members. Such a build is no evidence for a failure, and its members do not list it as running. */
+    final boolean isGroup;
+
+    /** The ordinal of each member. */
+    final List<Integer> memberOrdinals;
+
+    /** For a group, the members and the included changes in queue order at funding. */
+    List<LoggedChange> tree = List.of();
+
+    /** The number of changes that had landed at funding. */
+    int mainlineLength;
+
     /** The changes that the build assumes to land. */
     final Set<LoggedChange> included;
 
@@ -34,10 +50,10 @@ final class LoggedBuild {
 
     final Set<String> passedJobs = new HashSet<>();
 
-    /** The jobs that the head needed at funding. */
+    /** The jobs that the members needed at funding. */
     Set<LogEvent.JobsRequired.Job> jobs = Set.of();
 
-    /** Whether a move has reversed two included changes that conflict. Such a build cannot land its head. */
+    /** Whether a move has reversed two included changes that conflict, or two such changes in a group's tree. Such a build cannot land its head. */
     boolean reordered;
 
     /** What the build model gives for this build, if the workload is known. */
@@ -50,17 +66,38 @@ final class LoggedBuild {
     @Nullable
     BuildResult result;
 
+    List<String> reusedTargets = List.of();
+    List<ReusedPass> reusedPasses = List.of();
     List<String> failedTargets = List.of();
+    double finishedAtS;
+
+    /** Increases with each funded build. */
+    long fundingIndex;
+
+    /** The targets of a check of the mainline. */
+    List<String> checkTargets = List.of();
+
+    /** The required job whose run ended the build without a pass. {@link #worker} and {@link #session} are then those of its run. */
+    @Nullable
+    String failedJob;
+
+    String worker = "";
+    String session = "";
 
     LoggedBuild(
             String id,
-            LoggedChange head,
+            List<LoggedChange> members,
+            boolean isGroup,
             BuildKind kind,
             double fundedAtS,
             Set<LoggedChange> included,
             Set<LoggedChange> excluded) {
         this.id = id;
-        this.head = head;
+        this.members = List.copyOf(members);
+        this.isGroup = isGroup;
+        this.memberOrdinals =
+                members.stream().map(member -> member.fundedBuildCount).toList();
+        this.head = members.get(members.size() - 1);
         this.kind = kind;
         this.fundedAtS = fundedAtS;
         this.ordinal = head.fundedBuildCount;

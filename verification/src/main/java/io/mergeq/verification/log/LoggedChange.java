@@ -1,7 +1,7 @@
 package io.mergeq.verification.log;
 
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FinalState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -21,6 +21,9 @@ final class LoggedChange {
     /** The finished builds of this head, while it is pending. */
     final List<LoggedBuild> finishedBuilds = new ArrayList<>();
 
+    /** The passed groups of which this change is a member, while it is pending and they are not invalidated. */
+    final List<LoggedBuild> passedGroups = new ArrayList<>();
+
     /** Increases along the queue. */
     long rank;
 
@@ -33,6 +36,9 @@ final class LoggedChange {
     /** When the change was released, if it was held as {@code rewrite_conflict}. */
     @Nullable
     Double rewriteConflictEndedAtS;
+
+    /** Whether the change has been held as {@code contained}. It then fails when a container lands, wherever it is. */
+    boolean wasContained;
 
     int invalidatedBuildCount;
     int requiredPassCount = 1;
@@ -62,6 +68,10 @@ final class LoggedChange {
         return targets.contains(target)
                 || targets.contains(ChangeSpec.ALL_TARGETS)
                 || target.equals(ChangeSpec.ALL_TARGETS);
+    }
+
+    boolean conflictsWith(LoggedChange other) {
+        return other.targets.stream().anyMatch(this::affectsTarget);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.mergeq.verification.log;
 
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.model.ChangeSpec;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

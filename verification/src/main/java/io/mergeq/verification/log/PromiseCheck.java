@@ -1,8 +1,8 @@
 package io.mergeq.verification.log;
 
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.FinalState;
 import java.util.List;
 
 /**

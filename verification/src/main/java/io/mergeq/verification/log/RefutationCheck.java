@@ -3,9 +3,9 @@ package io.mergeq.verification.log;
 import static io.mergeq.verification.log.ViolationException.requireTrue;
 
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.FinalState;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,20 +47,29 @@ final class RefutationCheck implements PromiseCheck {
 
     @Override
     public void onBuildFunded(LoggedBuild build) {
-        requireTrue(build.head.isPending(), "build %s is funded for the final change %s", build, build.head);
+        for (LoggedChange member : build.members) {
+            requireTrue(
+                    build.isGroup ? state.isUndecided(member) : member.isPending(),
+                    "build %s is funded for the final change %s",
+                    build,
+                    member);
+        }
     }
 
     @Override
     public void onChangeResolved(LoggedChange change, FinalState finalState) {
-        addRefutedBuilds(build -> build.head == change
-                || (finalState == FinalState.LANDED
-                        ? build.kind != BuildKind.PROBE && build.excluded.contains(change)
-                        : build.included.contains(change)));
+        addRefutedBuilds(build -> build.isGroup
+                ? refutesGroup(build, change, finalState)
+                : build.head == change
+                        || (finalState == FinalState.LANDED
+                                ? build.kind != BuildKind.PROBE && build.excluded.contains(change)
+                                : build.included.contains(change)));
     }
 
     @Override
     public void afterMove() {
-        addRefutedBuilds(build -> !build.overtaken.isEmpty());
+        addRefutedBuilds(
+                build -> build.isGroup ? build.reordered && build.kind != BuildKind.PROBE : !build.overtaken.isEmpty());
     }
 
     @Override
@@ -77,6 +86,21 @@ final class RefutationCheck implements PromiseCheck {
     @Override
     public void onLogEnd() {
         requireAllCancelled();
+    }
+
+    /** A hold counts as a cancellation, except for a probe, whose changes may be held and released. */
+    private boolean refutesGroup(LoggedBuild group, LoggedChange change, FinalState finalState) {
+        boolean isInTree = group.tree.stream().anyMatch(other -> other.id.equals(change.id));
+        if (finalState != FinalState.LANDED) {
+            return isInTree && (group.kind != BuildKind.PROBE || !state.heldChangeIds.contains(change.id));
+        }
+        return isInTree
+                ? !state.isPartialGroup(group)
+                        && group.members.stream()
+                                .allMatch(member -> member.id.equals(change.id) || state.isLanded(member.id))
+                : group.kind != BuildKind.PROBE
+                        && group.members.stream()
+                                .anyMatch(member -> member.isPending() && member.conflictsWith(change));
     }
 
     private void addRefutedBuilds(Predicate<LoggedBuild> isRefuted) {

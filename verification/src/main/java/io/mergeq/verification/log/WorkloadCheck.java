@@ -3,7 +3,7 @@ package io.mergeq.verification.log;
 import static io.mergeq.verification.log.ViolationException.requireTrue;
 
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.model.FinalState;
 import java.util.Objects;
 
 /** Checks that the log's submissions and cancellations are those of the workload. */
@@ -11,7 +11,6 @@ final class WorkloadCheck implements PromiseCheck {
     private final LogState state;
     private final GroundTruth truth;
     private final RunConditions conditions;
-    private int acceptedCount;
 
     WorkloadCheck(LogState state, GroundTruth truth, RunConditions conditions) {
         this.state = state;
@@ -27,11 +26,15 @@ final class WorkloadCheck implements PromiseCheck {
     @Override
     public void onEvent(LogEvent event) {
         if (event instanceof LogEvent.ChangeAccepted accepted) {
-            int index = acceptedCount++;
+            int index = state.cluster.acceptedChangeIds.size();
             requireTrue(
                     index < truth.getChanges().size()
                             && truth.getChanges().get(index).id().equals(accepted.change()),
                     "change %s is not the next change of the workload",
+                    accepted.change());
+            requireTrue(
+                    truth.getChanges().get(index).toQueueName().equals(state.name),
+                    "change %s is not in the queue that the workload names",
                     accepted.change());
             double submitS = truth.getChanges().get(index).submitS();
             requireTrue(
@@ -56,7 +59,7 @@ final class WorkloadCheck implements PromiseCheck {
 
     @Override
     public void onLogEnd() {
-        int missingCount = truth.getChanges().size() - acceptedCount;
+        int missingCount = truth.getChanges().size() - state.cluster.acceptedChangeIds.size();
         requireTrue(missingCount == 0, "%d changes of the workload were never accepted", missingCount);
     }
 }

@@ -5,9 +5,11 @@ import static io.mergeq.verification.log.VirtualFarm.PASS;
 import static io.mergeq.verification.log.VirtualFarm.createFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.RulesVersion;
+import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.RulesVersion;
 import io.mergeq.planner.Policy;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -15,8 +17,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The leader takes over any state of a fault, from rules version 2 or from a leader whose memory is lost. */
+/** The leader takes over any state of a fault, from earlier rules or from a leader whose memory is lost. */
 class AttributionUpgradeTest {
     private static final int FAULT_MINUTES = 40;
 
@@ -29,7 +32,7 @@ class AttributionUpgradeTest {
 
     static Stream<Arguments> listCases() {
         return Stream.of(Cause.values())
-                .flatMap(cause -> Stream.of(RulesVersion.V2, RulesVersion.V3)
+                .flatMap(cause -> Stream.of(RulesVersion.V2, RulesVersion.V4, RulesVersion.LATEST)
                         .flatMap(version -> IntStream.of(1, 5, 12, 21, 33, 42, 51)
                                 .mapToObj(minute -> Arguments.of(cause, version, minute))));
     }
@@ -49,8 +52,8 @@ class AttributionUpgradeTest {
         }
         for (int minute = 1; minute <= FAULT_MINUTES + 60; minute++) {
             farm.runMinutes(1);
-            if (minute == takeoverMinute && rulesVersion == RulesVersion.V2) {
-                farm.applyCommand(new Command.RaiseRulesVersion(RulesVersion.V3));
+            if (minute == takeoverMinute && rulesVersion < RulesVersion.LATEST) {
+                farm.applyCommand(new Command.RaiseRulesVersion(RulesVersion.LATEST));
             } else if (minute == takeoverMinute) {
                 farm.replacePlanner();
             } else if (minute == FAULT_MINUTES) {
@@ -67,6 +70,27 @@ class AttributionUpgradeTest {
         assertThat(farm.queue.getAttribution().getOutage()).isNull();
         assertThat(farm.queue.getAttribution().getMainlineFault()).isNull();
         assertThat(farm.queue.getMainline().isVerified()).isTrue();
+    }
+
+    /** A rolling upgrade may stay at rules version 4 for any time, or end while a failure is deferred. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failureThatRulesVersion4HasDeferredBecomesFinal(boolean isUpgraded) {
+        VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 3, 10, RulesVersion.V4);
+        farm.setModel(AttributionUpgradeTest::computeHealthyResult);
+        farm.submitChange("defective", "own");
+        farm.runMinutes(11);
+        assertThat(farm.queue.findPendingChange(new ChangeId("defective")).isFailureDeferred())
+                .isTrue();
+
+        if (isUpgraded) {
+            farm.applyCommand(new Command.RaiseRulesVersion(RulesVersion.LATEST));
+        }
+        farm.replacePlanner();
+        farm.runMinutes(11);
+
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("defective");
+        assertThat(farm.listEvents(LogEvent.FailureConfirmed.class)).hasSize(isUpgraded ? 1 : 0);
     }
 
     private static Optional<VirtualFarm.Result> findFault(Cause cause, VirtualFarm.Run run) {

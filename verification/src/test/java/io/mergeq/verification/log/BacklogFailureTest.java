@@ -1,26 +1,40 @@
 package io.mergeq.verification.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.planner.Policy;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** An open bug: see journal/bug-held-defects-drain-slowly.md. */
+/** A chain of defective changes collects its evidence while it waits, and does not fail one build duration apart. */
 class BacklogFailureTest {
-    private static final int DEFECT_COUNT = 6;
+    private static final int DEFECT_COUNT = 12;
     private static final Duration BUILD_DURATION = Duration.ofMinutes(1);
 
-    /** With one independent change a second, this exceeds the 512 passes that the state machine samples. */
     private static final Duration SLOW_BUILD_DURATION = Duration.ofMinutes(10);
 
     private final VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 4, 50);
     private int independentCount;
+    private boolean hasFrequentChecks;
 
-    @Test
-    void defectiveChangesBehindASlowChangeAreConfirmedInParallel() {
+    enum Disturbance {
+        NONE,
+        /** Newer checks displace those of the failures. */
+        CHECKS,
+        /** The leader also loses its memory of the passes around the failures. */
+        CHECKS_AND_RESTART
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void defectiveChangesBehindASlowChangeAreConfirmedInParallel(Disturbance disturbance) {
         farm.disableSnapshots();
         farm.setModel(BacklogFailureTest::computeResult);
         for (int index = 0; index < 10; index++) {
@@ -32,15 +46,16 @@ class BacklogFailureTest {
         for (int index = 0; index < DEFECT_COUNT; index++) {
             farm.submitChange("breaks-lib-" + index, "lib-" + index, "lib-" + (index + 1));
         }
-        submitIndependentChanges(SLOW_BUILD_DURATION.toSeconds() - 29);
+        submitIndependentChanges(300);
+        hasFrequentChecks = disturbance != Disturbance.NONE;
+        submitIndependentChanges(100);
+        if (disturbance == Disturbance.CHECKS_AND_RESTART) {
+            farm.replacePlanner();
+        }
+        submitIndependentChanges(SLOW_BUILD_DURATION.toSeconds() - 429);
         assertThat(farm.listChanges(FinalState.LANDED)).contains("slow");
 
-        farm.runSeconds(90);
-        assertThatThrownBy(() -> assertThat(farm.listChanges(FinalState.FAILED)).hasSize(DEFECT_COUNT))
-                .as("expected to fail")
-                .isInstanceOf(AssertionError.class);
-
-        farm.runMinutes(DEFECT_COUNT);
+        farm.runSeconds(30);
         assertThat(farm.listChanges(FinalState.FAILED)).hasSize(DEFECT_COUNT);
     }
 
@@ -49,6 +64,13 @@ class BacklogFailureTest {
         for (long index = 0; index < count; index++) {
             String id = "independent-" + independentCount++;
             farm.submitChange(id, id);
+            if (hasFrequentChecks) {
+                farm.applyCommand(new AttributionCommand.FundCheck(
+                        AttributionCheck.Purpose.DIRECT_PUSH,
+                        List.of(id),
+                        new ChangeId(id),
+                        new SessionId("worker-0")));
+            }
             farm.runSeconds(1);
         }
     }

@@ -7,8 +7,8 @@ import static io.mergeq.verification.log.VirtualFarm.createFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FinalState;
 import io.mergeq.planner.Policy;
 import java.time.Duration;
 import java.util.Collections;

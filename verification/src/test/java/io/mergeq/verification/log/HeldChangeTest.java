@@ -4,30 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.attribution.AttributionCheck.Purpose;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.MergeFailure;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.mainline.MainlineBreakage;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.BranchSubmission;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Submission;
+import io.mergeq.core.model.AttributionCheck.Purpose;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.MainlineBreakage;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.MergeFailure;
+import io.mergeq.core.model.SessionId;
 import io.mergeq.planner.Policy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -347,7 +343,7 @@ class HeldChangeTest {
 
     @ParameterizedTest
     @CsvSource({"0, false", "0, true", "5, false", "5, true", "15, false", "300, false", "300, true"})
-    void containedChangeThatIsNoFixStaysBehindItsContainer(int repairDelayS, boolean isSuperseded) {
+    void containedChangeThatIsNoFixStaysBehindOnlyAnEarlierContainer(int repairDelayS, boolean isSuperseded) {
         farm.pushDirectly();
         farm.setModel(run -> isBroken ? createFailure("app") : PASS);
         farm.submitChange("whole", "app");
@@ -360,8 +356,9 @@ class HeldChangeTest {
         isBroken = false;
         farm.runMinutes(3);
 
-        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly(isSuperseded ? "successor" : "whole");
-        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("part");
+        assertThat(farm.listChanges(FinalState.LANDED))
+                .isEqualTo(isSuperseded ? List.of("part", "successor") : List.of("whole"));
+        assertThat(farm.listChanges(FinalState.FAILED)).isEqualTo(isSuperseded ? List.of() : List.of("part"));
     }
 
     @ParameterizedTest
@@ -382,11 +379,7 @@ class HeldChangeTest {
         submitBranch("successor", "whole", List.of(), List.of("library"));
         farm.runMinutes(5);
 
-        assertThat(farm.listChanges(FinalState.LANDED))
-                .isEqualTo(
-                        doesContainerNeedIt
-                                ? List.of("library", "caller", "successor")
-                                : List.of("successor", "caller"));
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("library", "caller", "successor");
     }
 
     @ParameterizedTest
@@ -405,6 +398,27 @@ class HeldChangeTest {
         farm.runMinutes(5);
 
         assertThat(farm.listChanges(failureCount == 4 ? FinalState.LANDED : FinalState.FAILED))
+                .contains("change");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void jobInARepositoryConfirmsAFailureOnlyIfItPassesTheCheckItself(boolean hasPassedCheck) {
+        farm = new VirtualFarm(Policy.DEFAULT, 1, 1);
+        farm.pushDirectly();
+        farm.enableOneBuildWorkers();
+        farm.submitChange("earlier", "app");
+        farm.setModel(run -> PASS);
+        farm.runMinutes(1);
+        VirtualFarm.Result failure = createFailure("app");
+        AtomicInteger buildCount = new AtomicInteger();
+        farm.setModel(run -> run.tree().contains("change") && buildCount.getAndIncrement() < (hasPassedCheck ? 3 : 7)
+                ? new VirtualFarm.Result(failure.report().withPassedCheck(hasPassedCheck), failure.duration())
+                : PASS);
+        farm.submitChange("change", "app");
+        farm.runMinutes(10);
+
+        assertThat(farm.listChanges(hasPassedCheck ? FinalState.FAILED : FinalState.LANDED))
                 .contains("change");
     }
 
@@ -429,7 +443,7 @@ class HeldChangeTest {
     }
 
     @Test
-    void containedFixFailsIfItsHeldContainerEditsItsFilesAgain() {
+    void containedFixLandsAlthoughItsHeldContainerEditsItsFilesAgain() {
         isSeparable = false;
         farm.pushDirectly();
         farm.setModel(run -> run.tree().contains("fix") ? PASS : createFailure("app"));
@@ -437,7 +451,7 @@ class HeldChangeTest {
         submitBranch("fix", null, List.of("whole"), List.of());
         farm.runMinutes(5);
 
-        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("fix");
+        assertThat(farm.listChanges(FinalState.LANDED)).containsExactly("fix", "whole");
     }
 
     private void submitBranch(String id, String supersededId, List<String> containers, List<String> containedChanges) {
@@ -450,22 +464,7 @@ class HeldChangeTest {
 
     private void submitBranch(
             ChangeSpec spec, String supersededId, List<String> containers, List<String> containedChanges) {
-        String id = spec.id().value();
-        farm.applyCommand(new Command.SubmitBranch(new BranchSubmission(
-                new Submission(spec, new Payload("test/1", "", List.of()), "author", id),
-                farm.queue.getNextSequence(),
-                farm.queue.getMainline().getCommit(),
-                Long.MAX_VALUE,
-                supersededId == null ? null : new ChangeId(supersededId),
-                false,
-                null,
-                List.of(),
-                containers.stream().map(ChangeId::new).toList(),
-                containedChanges.stream().map(ChangeId::new).toList(),
-                Stream.concat(containers.stream(), containedChanges.stream())
-                        .filter(other -> isSeparable)
-                        .map(ChangeId::new)
-                        .toList())));
+        farm.submitBranch(spec, supersededId, containers, containedChanges, isSeparable);
     }
 
     /** Holds changes of {@code lib} and {@code app} for the broken {@code lib}, and then submits a change of {@code app}. */

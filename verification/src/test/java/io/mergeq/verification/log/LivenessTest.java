@@ -3,8 +3,8 @@ package io.mergeq.verification.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.RulesVersion;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -71,7 +71,7 @@ class LivenessTest {
                         && !mayOvertake(farm, change.id(), change.other()));
     }
 
-    /** A change may pass an earlier one by a move, past a suspect, or if only the earlier one was held for the mainline. */
+    /** A change may pass an earlier one by a move, past a suspect, or if only the earlier one was held for a broken target. */
     private static boolean mayOvertake(VirtualFarm farm, String laterId, String earlierId) {
         Set<String> earlierReasons = findHoldReasons(farm, earlierId);
         return farm.listEvents(LogEvent.ChangeMoved.class).stream()

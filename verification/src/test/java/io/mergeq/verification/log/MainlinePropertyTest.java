@@ -4,22 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.mapping.TransitionConverter;
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.InMemoryChangeHistory;
-import io.mergeq.core.queue.MoveLimit;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.MoveLimit;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.state.Build;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.Run;
 import io.mergeq.planner.attribution.FailureAttribution;
 import java.util.HashMap;
 import java.util.List;
@@ -74,8 +75,8 @@ class MainlinePropertyTest {
     }
 
     private void passAllBuilds() {
-        for (Build build : queue.getLedger().getSessionBuilds(SESSION)) {
-            applyCommand(new Command.FinishBuild(build.getId(), SESSION, BuildReport.of(BuildResult.PASSED)));
+        for (Run run : queue.getLedger().getCluster().getSessionRuns(SESSION)) {
+            applyCommand(new Command.FinishBuild(run.getId(), SESSION, BuildReport.of(BuildResult.PASSED)));
         }
     }
 
@@ -88,7 +89,8 @@ class MainlinePropertyTest {
         converter.convertTransition(transition).forEach(checker::checkEntry);
         for (Build build : replica.getView().getLedger().getChargedBuilds()) {
             if (build.getRecord().state() == BuildState.RUNNING) {
-                BuildRequest request = replica.createBuildRequest(build);
+                BuildRequest request =
+                        replica.createBuildRequest(build.getRuns().get(0));
                 assertThat(request).isEqualTo(requestsAtFunding.computeIfAbsent(build.getId(), id -> request));
             }
         }

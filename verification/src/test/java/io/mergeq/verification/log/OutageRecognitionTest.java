@@ -4,15 +4,16 @@ import static io.mergeq.verification.log.VirtualFarm.PASS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FinalState;
 import io.mergeq.planner.Policy;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +109,50 @@ class OutageRecognitionTest {
 
         assertThat(farm.listChanges(FinalState.FAILED)).hasSize(52);
         assertThat(farm.listEvents(LogEvent.OutageBegan.class)).isEmpty();
+    }
+
+    /** Six failures are too few for an outage. The next build of {@code flaky} fails too. */
+    @Test
+    void discardsFailuresThatEndTogetherAfterDifferentStarts() {
+        submitForMinutes(12);
+        farm.runMinutes(15);
+        List<String> ids = List.of("flaky", "a", "b", "c", "d", "defective");
+        long crashAtMs = farm.getNowMs() + Duration.ofMinutes(3).toMillis();
+        farm.setModel(run -> new VirtualFarm.Result(NO_TARGET, Duration.ofMillis(crashAtMs - farm.getNowMs())));
+        for (String id : ids) {
+            farm.submitChange(id, id);
+            farm.runSeconds(15);
+        }
+        farm.runSeconds(89);
+        VirtualFarm.Result failure = new VirtualFarm.Result(NO_TARGET, VirtualFarm.BUILD_DURATION);
+        AtomicBoolean hasFlaked = new AtomicBoolean();
+        farm.setModel(run -> (run.tree().contains("defective") && run.targets().contains("defective"))
+                        || (run.tree().contains("flaky") && !hasFlaked.getAndSet(true))
+                ? failure
+                : PASS);
+        farm.runMinutes(60);
+
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("defective");
+        assertThat(farm.listChanges(FinalState.LANDED)).hasSize(changeCount + ids.size() - 1);
+        assertThat(farm.listEvents(LogEvent.FailuresDiscarded.class)).hasSizeGreaterThanOrEqualTo(ids.size());
+    }
+
+    /** Each build ends at the next multiple of five minutes, as with a CI that reports its results in batches. */
+    @Test
+    void failsDefectsWhoseBuildsAlwaysEndTogether() {
+        long periodMs = Duration.ofMinutes(5).toMillis();
+        farm.setModel(run -> run.tree().stream().anyMatch(id -> id.startsWith("defective"))
+                ? new VirtualFarm.Result(
+                        VirtualFarm.createFailure(run.targets().get(0)).report(),
+                        Duration.ofMillis(periodMs - farm.getNowMs() % periodMs))
+                : PASS);
+        for (int index = 0; index < 8; index++) {
+            farm.submitChange("defective" + index, "target" + index);
+            farm.runSeconds(15);
+        }
+        farm.runMinutes(90);
+
+        assertThat(farm.listChanges(FinalState.FAILED)).hasSize(8);
     }
 
     private void submitForMinutes(int minuteCount) {

@@ -6,33 +6,34 @@ import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.api.mapping.TransitionConverter;
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.Transition;
-import io.mergeq.core.attribution.BuildFailure;
-import io.mergeq.core.attribution.DirectPush;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.InMemoryChangeHistory;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildState;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.DirectPush;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.RunSpec;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.Run;
+import io.mergeq.core.state.VerdictRules;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
 import io.mergeq.planner.attribution.AttributingPlanner;
+import io.mergeq.planner.verdict.Failures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -53,7 +54,7 @@ class RequiredJobsPlanningTest {
     private final TransitionConverter converter = new TransitionConverter();
     private final List<LogEntry> log = new ArrayList<>();
     private Planner planner = new AttributingPlanner(queue, Policy.DEFAULT.createPlanner(queue, List.of()));
-    private Predicate<BuildSpec> failingRuns = run -> false;
+    private Predicate<RunSpec> failingRuns = run -> false;
     private long nowMs;
 
     RequiredJobsPlanningTest() {
@@ -133,7 +134,7 @@ class RequiredJobsPlanningTest {
         applyCommand(new Control.SetBudget(400, "admin"));
         IntStream.range(4, 12).forEach(index -> openSession("linux", index, 40));
         IntStream.range(0, 8).forEach(index -> openSession("macos", index, 10));
-        failingRuns = run -> run.job().equals("macos") && run.fundedAtMs() == 0;
+        failingRuns = run -> run.job().equals("macos") && run.startedAtMs() == 0;
         for (int index = 0; index < 14; index++) {
             submitChanges("ios" + index + "-", 1);
             submitChanges("server" + index + "-", 8);
@@ -148,7 +149,7 @@ class RequiredJobsPlanningTest {
 
         assertThat(queue.getPendingChanges())
                 .anyMatch(change -> BuildFailure.countDiscardedFailures(change) > 0)
-                .allMatch(change -> BuildFailure.listFailures(change).isEmpty());
+                .allMatch(change -> Failures.listFailures(change).isEmpty());
     }
 
     @Test
@@ -161,7 +162,7 @@ class RequiredJobsPlanningTest {
                                 && job.job().equals("lint")
                         ? new LogEntry(
                                 entry.timeS(),
-                                new LogEvent.JobFinished(job.run(), job.job(), job.build(), job.head(), "lost"))
+                                new LogEvent.JobFinished(job.run(), job.job(), job.build(), job.head(), "lost", null))
                         : entry)
                 .toList();
         assertThat(findViolation(withoutPass).toString()).contains("has not passed the required job lint");
@@ -224,7 +225,7 @@ class RequiredJobsPlanningTest {
     private void runUntil(Supplier<Boolean> condition) {
         for (; !condition.get(); nowMs += 1_000) {
             assertThat(nowMs).isLessThan(200 * JOB_DURATION_MS);
-            List.copyOf(queue.getLedger().getJobRuns()).forEach(this::reportDueResult);
+            List.copyOf(queue.getLedger().getRuns()).forEach(this::reportDueResult);
             VerdictRules.findLandableChanges(queue, 1).forEach(change -> landChange(change.getId()));
             for (int round = 0; round < 4; round++) {
                 planner.planRound(nowMs).forEach(this::applyCommand);
@@ -232,10 +233,10 @@ class RequiredJobsPlanningTest {
         }
     }
 
-    private void reportDueResult(Build run) {
-        BuildSpec spec = run.getSpec();
+    private void reportDueResult(Run run) {
+        RunSpec spec = run.getSpec();
         boolean isCancelling = run.getRecord().state() == BuildState.CANCELLING;
-        if (isCancelling || nowMs >= spec.fundedAtMs() + JOB_DURATION_MS) {
+        if (isCancelling || nowMs >= spec.startedAtMs() + JOB_DURATION_MS) {
             BuildResult result = failingRuns.test(spec) ? BuildResult.FAILED : BuildResult.PASSED;
             applyCommand(new Command.FinishBuild(
                     spec.id(), spec.session(), BuildReport.of(isCancelling ? BuildResult.CANCELLED : result)));

@@ -9,45 +9,41 @@ import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.mapping.TransitionConverter;
 import io.mergeq.api.simulation.Defect;
 import io.mergeq.api.simulation.SimulationSpec;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.state.PendingChange;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
 import io.mergeq.simulator.Oracle;
 import io.mergeq.simulator.QueueStalledException;
 import io.mergeq.simulator.Simulator;
-import io.mergeq.simulator.generator.LoadDescription;
 import io.mergeq.simulator.generator.LoadParameter;
 import io.mergeq.simulator.generator.Profile;
 import io.mergeq.simulator.generator.WorkloadGenerator;
 import io.mergeq.simulator.metrics.Metrics;
-import io.mergeq.simulator.metrics.MetricsCollector;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.MethodSource;
 
 class SimulatorTest {
-    private static final int CHANGE_COUNT = 120;
-
     /** Proposes the same commands in every round. */
-    private record FixedPlanner(List<Command> commands, LongSupplier nextRoundAtMs) implements Planner {
+    private record FixedPlanner(List<Command> commands, LongConsumer roundListener, LongSupplier nextRoundAtMs)
+            implements Planner {
         @Override
         public void observeTransition(Transition transition) {}
 
         @Override
         public List<Command> planRound(long nowMs) {
+            roundListener.accept(nowMs);
             return commands;
         }
 
@@ -62,38 +58,11 @@ class SimulatorTest {
         }
     }
 
-    static Stream<Arguments> listProfilesAndPolicies() {
-        return Arrays.stream(Profile.values())
-                .flatMap(profile -> Arrays.stream(Policy.values()).map(policy -> Arguments.of(profile, policy)));
-    }
-
-    @ParameterizedTest
-    @MethodSource("listProfilesAndPolicies")
-    void keepsEveryPromise(Profile profile, Policy policy) {
-        Workload workload = generateShortWorkload(profile);
-        List<LogEntry> log = new ArrayList<>();
-
-        Metrics metrics = runPolicy(workload, policy, log);
-
-        assertThat(HistoryChecker.forSimulation(workload).checkLog(log).violation())
-                .isNull();
-        assertThat(HistoryChecker.forCluster(0).checkLog(log).violation()).isNull();
-        MetricsCollector collector = new MetricsCollector(workload);
-        log.forEach(collector::recordEntry);
-        assertThat(collector.computeMetrics()).isEqualTo(metrics);
-        assertThat(metrics.landed()).isGreaterThan(metrics.changes() / 2);
-    }
-
     @ParameterizedTest
     @EnumSource
-    void isDeterministic(Policy policy) {
-        List<LogEntry> firstLog = new ArrayList<>();
-        List<LogEntry> secondLog = new ArrayList<>();
-
-        runPolicy(generateShortWorkload(Profile.FLAKY), policy, firstLog);
-        runPolicy(generateShortWorkload(Profile.FLAKY), policy, secondLog);
-
-        assertThat(secondLog).isNotEmpty().isEqualTo(firstLog);
+    void everyPolicyHasATestOfItsPromises(Policy policy) throws ClassNotFoundException {
+        assertThat(Class.forName(getClass().getPackageName() + "." + AbstractPolicyPromisesTest.getClassName(policy)))
+                .hasSuperclass(AbstractPolicyPromisesTest.class);
     }
 
     @Test
@@ -102,9 +71,9 @@ class SimulatorTest {
 
         // The check after the first failure of change a ends at 1,210 s, and the only build of change b at 1,310 s.
         assertThat(runPolicy(workload, Policy.NO_SPECULATION, new ArrayList<>()))
-                .isEqualTo(new Metrics(2, 1, 1, 0, 20.83, 20.83, 20.83, 20.17, 0, 0, 2, 11.75, 2));
+                .isEqualTo(new Metrics(2, 1, 1, 0, 20.83, 20.83, 20.83, null, 20.83, 20.83, 20.17, 0, 0, 2, 11.75, 2));
         assertThat(Oracle.runWorkload(workload))
-                .isEqualTo(new Metrics(2, 1, 1, 0, 1.67, 1.67, 1.67, 1.67, 0, 0, 1, 1.67, 2));
+                .isEqualTo(new Metrics(2, 1, 1, 0, 1.67, 1.67, 1.67, null, 1.67, 1.67, 1.67, 0, 0, 1, 1.67, 2));
     }
 
     @Test
@@ -147,30 +116,23 @@ class SimulatorTest {
     @Test
     void reportsStalledQueue() {
         Workload workload = createWorkload(createChange("a", 0));
+        AtomicLong lastRoundAtMs = new AtomicLong();
         Command probe = new Command.FundBuild(new ChangeId("a"), BuildKind.PROBE, List.of());
 
-        assertThatThrownBy(() ->
-                        Simulator.runWorkload(workload, queue -> new FixedPlanner(List.of(), () -> Long.MAX_VALUE)))
+        assertThatThrownBy(() -> Simulator.runWorkload(
+                        workload, queue -> new FixedPlanner(List.of(), nowMs -> {}, () -> Long.MAX_VALUE)))
                 .isInstanceOf(QueueStalledException.class)
                 .hasMessageContaining("(oldest: a): no build is running");
         assertThatThrownBy(() -> Simulator.runWorkload(
-                        workload, queue -> new FixedPlanner(List.of(), () -> queue.getTimeMs() + 1000)))
+                        workload,
+                        queue -> new FixedPlanner(List.of(), lastRoundAtMs::set, () -> lastRoundAtMs.get() + 1000)))
                 .hasMessageContaining("no change became final");
         assertThatThrownBy(() -> Simulator.runWorkload(
-                        workload, queue -> new FixedPlanner(List.of(probe), () -> Long.MAX_VALUE)))
+                        workload, queue -> new FixedPlanner(List.of(probe), nowMs -> {}, () -> Long.MAX_VALUE)))
                 .hasMessageContaining("no change became final");
     }
 
-    private static Workload generateShortWorkload(Profile profile) {
-        LoadDescription load = profile.getDescription();
-        return WorkloadGenerator.generateWorkload(
-                load.withValue(LoadParameter.HOURS, CHANGE_COUNT / load.getValue(LoadParameter.CHANGES_PER_HOUR))
-                        .withValue(LoadParameter.BUDGET, CHANGE_COUNT)
-                        .withValue(LoadParameter.EPISODE_START_S, 240),
-                1);
-    }
-
-    private static Metrics runPolicy(Workload workload, Policy policy, List<LogEntry> log) {
+    static Metrics runPolicy(Workload workload, Policy policy, List<LogEntry> log) {
         TransitionConverter converter = new TransitionConverter();
         return Simulator.runWorkload(
                 workload,

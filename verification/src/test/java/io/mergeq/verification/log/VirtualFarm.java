@@ -6,32 +6,36 @@ import com.google.common.io.ByteSource;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.api.mapping.TransitionConverter;
-import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.RulesVersion;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.InMemoryChangeHistory;
-import io.mergeq.core.queue.Payload;
-import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.BranchSubmission;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSpec;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.snapshot.ClusterSnapshot;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.RequeuedChanges;
+import io.mergeq.core.state.VerdictRules;
 import io.mergeq.loop.VirtualEventLoop;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
@@ -48,6 +52,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Runs the state machine, a planner and named workers in virtual time, with build results from a test. The history checker
@@ -64,7 +69,7 @@ final class VirtualFarm {
     record Result(BuildReport report, Duration duration) {}
 
     /** A build as it starts. {@code tree} holds the ids of its changes, the landed ones included, in order. */
-    record Run(String workerName, List<String> targets, Set<String> tree) {}
+    record Run(String workerName, List<String> targets, Set<String> tree, List<String> quarantinedTests) {}
 
     private final VirtualEventLoop loop = new VirtualEventLoop();
     private final InMemoryChangeHistory history = new InMemoryChangeHistory();
@@ -104,7 +109,10 @@ final class VirtualFarm {
 
     /** Rebuilds the planner from replicated state, as a coordinator does that has restored a snapshot. */
     void replacePlanner() {
-        planner = new AttributingPlanner(queue, policy.createPlanner(queue, List.of()));
+        planner = new AttributingPlanner(
+                queue,
+                policy.createPlanner(queue, List.of()),
+                history.getChanges().stream().map(FinalChange::outcome).toList());
     }
 
     void switchPolicy(Policy newPolicy) {
@@ -116,9 +124,7 @@ final class VirtualFarm {
     static Result limitDuration(BuildReport report, Duration duration, Duration timeout) {
         return duration.compareTo(timeout) <= 0
                 ? new Result(report, duration)
-                : new Result(
-                        new BuildReport(BuildResult.FAILED, List.of(), BuildReport.TIMEOUT_MESSAGE_PREFIX + timeout),
-                        timeout);
+                : new Result(BuildReport.createTimeout(List.of(), timeout.toString()), timeout);
     }
 
     /** Ends the session of a worker, by a shutdown or a crash, and opens another. */
@@ -129,8 +135,9 @@ final class VirtualFarm {
                 .orElseThrow();
         if (isShutdown) {
             queue.getLedger()
-                    .getSessionBuilds(session.id())
-                    .forEach(build -> finishBuild(build.getSpec(), BuildReport.WORKER_SHUTDOWN));
+                    .getCluster()
+                    .getSessionRuns(session.id())
+                    .forEach(run -> finishBuild(run.findBuild().getSpec(), BuildReport.WORKER_SHUTDOWN));
         }
         applyCommand(new Command.CloseSession(session.id()));
         applyCommand(new Command.OpenSession(new SessionId(session.id() + "+"), name, session.slotCount()));
@@ -168,9 +175,37 @@ final class VirtualFarm {
                 new Command.SubmitChange(new Submission(spec, new Payload("test/1", "", List.of()), "author", id)));
     }
 
+    void submitBranch(
+            ChangeSpec spec,
+            String supersededId,
+            List<String> containers,
+            List<String> containedChanges,
+            boolean isSeparable) {
+        String id = spec.id().value();
+        applyCommand(new Command.SubmitBranch(new BranchSubmission(
+                new Submission(spec, new Payload("test/1", "", List.of()), "author", id),
+                queue.getNextSequence(),
+                queue.getMainline().getCommit(),
+                Long.MAX_VALUE,
+                supersededId == null ? null : new ChangeId(supersededId),
+                false,
+                null,
+                List.of(),
+                containers.stream().map(ChangeId::new).toList(),
+                containedChanges.stream().map(ChangeId::new).toList(),
+                Stream.concat(containers.stream(), containedChanges.stream())
+                        .filter(other -> isSeparable)
+                        .map(ChangeId::new)
+                        .toList())));
+    }
+
     /** Submits {@code changeCount} changes, each with one of {@code targetCount} targets. */
     void submitChanges(String idPrefix, int changeCount, int targetCount) {
         IntStream.range(0, changeCount).forEach(index -> submitChange(idPrefix + index, "t" + index % targetCount));
+    }
+
+    long getNowMs() {
+        return loop.getNowMs();
     }
 
     void runMinutes(int minuteCount) {
@@ -218,10 +253,16 @@ final class VirtualFarm {
         restoresReplica = false;
     }
 
+    /** Like the lander, it retries a requeued change before it pushes others. */
     private void landChanges() {
         String commit = queue.getMainline().getCommit();
         if (commit != null && queue.getMainline().getIntent() == null) {
-            List<LandingIntent.Member> members = VerdictRules.findLandableChanges(queue, Integer.MAX_VALUE).stream()
+            List<PendingChange> changes = RequeuedChanges.listChanges(queue).stream()
+                    .filter(RequeuedChanges::canLandFirst)
+                    .findFirst()
+                    .map(List::of)
+                    .orElseGet(() -> VerdictRules.findLandableChanges(queue, Integer.MAX_VALUE));
+            List<LandingIntent.Member> members = changes.stream()
                     .map(change -> new LandingIntent.Member(change.getId(), "commit-" + change))
                     .toList();
             if (!members.isEmpty()) {
@@ -246,7 +287,7 @@ final class VirtualFarm {
         }
         for (QueueEvent event : transition.events()) {
             assertThat(EventCodec.decodeEvent(
-                                    EventCodec.encodeEvent(0, event),
+                                    EventCodec.encodeEvent(0, QueueName.DEFAULT, event),
                                     id -> history.findChange(id).outcome())
                             .event())
                     .isEqualTo(event);
@@ -259,12 +300,13 @@ final class VirtualFarm {
     }
 
     private void startBuild(BuildSpec build) {
-        BuildRequest request = machine.createBuildRequest(queue.getLedger().findChargedBuild(build.id()));
+        BuildRequest request =
+                machine.createBuildRequest(queue.getLedger().getCluster().findRun(build.id()));
         Set<String> tree = new LinkedHashSet<>(listChanges(FinalState.LANDED));
         if (build.kind() != BuildKind.MAINLINE_CHECK) {
             request.changes().forEach(change -> tree.add(change.id().value()));
         }
-        Result result = model.apply(new Run(build.workerName(), request.targets(), tree));
+        Result result = model.apply(new Run(build.workerName(), request.targets(), tree, request.quarantinedTests()));
         loop.scheduleTask(result.duration().toMillis(), () -> finishBuild(build, result.report()));
     }
 
@@ -283,7 +325,7 @@ final class VirtualFarm {
         }
     }
 
-    private static QueueSnapshot copyThroughCodec(QueueSnapshot snapshot) {
+    private static ClusterSnapshot copyThroughCodec(ClusterSnapshot snapshot) {
         try {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
             SnapshotCodec.writeSnapshot(snapshot, bytes);

@@ -7,14 +7,14 @@ import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.mainline.MainlineUpdate;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
-import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.state.PendingChange;
 import io.mergeq.planner.Policy;
 import java.time.Duration;
 import java.util.Arrays;
@@ -287,6 +287,7 @@ class WaitExitTest {
 
         farm.applyCommand(new MainlineCommand.RejectChange(
                 new ChangeId("fix"), farm.queue.getMainline().getCommit(), FailureReason.PUSH_REJECTED, "declined"));
+        farm.runSeconds(1);
 
         assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("fix");
     }

@@ -2,7 +2,7 @@ package io.mergeq.verification.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.model.FinalState;
 import io.mergeq.planner.Policy;
 import java.time.Duration;
 import java.util.HashSet;

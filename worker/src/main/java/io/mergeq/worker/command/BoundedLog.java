@@ -6,31 +6,49 @@ import com.google.common.primitives.Bytes;
 import io.mergeq.protocol.logs.LogChunk;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.RandomAccessFile;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the start and the end of a build's output in a file of bounded size, whose second part is a ring buffer. A write
- * error loses the log and does not disturb the build. Thread-safe.
+ * Keeps the start and the end of a build's output in a {@link LogBuffer}, whose second part is a ring buffer. An I/O
+ * error that the buffer cannot handle loses the log and does not disturb the build. Thread-safe.
  */
 final class BoundedLog extends OutputStream {
     private static final int MAX_INCOMPLETE_CHARACTER_BYTES = 3;
+    private static final int IN_MEMORY_PART_BYTES = 64 << 10;
 
-    private final RandomAccessFile file;
+    private final LogBuffer buffer;
     private final int headBytes;
     private final int tailBytes;
     private long writtenBytes;
     private boolean atLineStart = true;
     private @Nullable IOException writeError;
 
-    BoundedLog(Path path, int headBytes, int tailBytes) throws IOException {
-        this.file = new RandomAccessFile(path.toFile(), "rw");
+    BoundedLog(@Nullable Path path, int headBytes, int tailBytes) {
+        this.buffer = new LogBuffer(path, headBytes + tailBytes);
         this.headBytes = headBytes;
         this.tailBytes = tailBytes;
-        // The open descriptor keeps the content, and a killed worker leaves no file behind.
-        Files.delete(path);
+    }
+
+    /** Returns a short log for output that is not stored. */
+    static BoundedLog createInMemory() {
+        return new BoundedLog(null, IN_MEMORY_PART_BYTES, IN_MEMORY_PART_BYTES);
+    }
+
+    synchronized long getLength() {
+        return writtenBytes;
+    }
+
+    /** Returns the retained output from {@code offset} on. */
+    synchronized String readText(long offset) throws IOException {
+        long omittedBytes = countOmittedBytes();
+        long tailStart = Math.min(writtenBytes, headBytes + omittedBytes);
+        long headEnd = tailStart - omittedBytes;
+        return new String(
+                Bytes.concat(
+                        readRange(Math.min(offset, headEnd), headEnd),
+                        readRange(Math.max(offset, tailStart), writtenBytes)),
+                UTF_8);
     }
 
     /** Appends a line of the worker's own. */
@@ -48,8 +66,8 @@ final class BoundedLog extends OutputStream {
     public synchronized void write(byte[] bytes, int offset, int length) {
         try {
             for (int copied = 0; copied < length; ) {
-                int count = seekToOffset(writtenBytes, length - copied);
-                file.write(bytes, offset + copied, count);
+                int count = countContiguousBytes(writtenBytes, length - copied);
+                buffer.writeBytes(getPosition(writtenBytes), bytes, offset + copied, count);
                 copied += count;
                 writtenBytes += count;
                 atLineStart = bytes[offset + copied - 1] == '\n';
@@ -81,7 +99,7 @@ final class BoundedLog extends OutputStream {
 
     @Override
     public synchronized void close() throws IOException {
-        file.close();
+        buffer.close();
     }
 
     private byte[] readRange(long start, long end) throws IOException {
@@ -90,8 +108,8 @@ final class BoundedLog extends OutputStream {
         }
         byte[] bytes = new byte[(int) (end - start)];
         for (int copied = 0; copied < bytes.length; ) {
-            int count = seekToOffset(start + copied, bytes.length - copied);
-            file.readFully(bytes, copied, count);
+            int count = countContiguousBytes(start + copied, bytes.length - copied);
+            buffer.readBytes(getPosition(start + copied), bytes, copied, count);
             copied += count;
         }
         return bytes;
@@ -101,10 +119,12 @@ final class BoundedLog extends OutputStream {
         return Math.max(0, writtenBytes - headBytes - tailBytes);
     }
 
-    /** Moves to {@code offset} in the output, and returns how many of {@code length} bytes precede the end of the file. */
-    private int seekToOffset(long offset, int length) throws IOException {
-        int position = (int) (offset < headBytes ? offset : headBytes + (offset - headBytes) % tailBytes);
-        file.seek(position);
-        return Math.min(length, headBytes + tailBytes - position);
+    private int getPosition(long offset) {
+        return (int) (offset < headBytes ? offset : headBytes + (offset - headBytes) % tailBytes);
+    }
+
+    /** Returns how many of {@code length} bytes from {@code offset} in the output precede the end of the buffer. */
+    private int countContiguousBytes(long offset, int length) {
+        return Math.min(length, headBytes + tailBytes - getPosition(offset));
     }
 }

@@ -1,14 +1,17 @@
 package io.mergeq.worker.command;
 
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.git.ApplyResult;
-import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The commits of one build.
  *
- * @param base {@code mainline} with the changes that the build assumes to land before its head. The command sees it as the
- *     mainline, because a serial queue would test the head against it
- * @param tip {@code base} with the head, if the build has one
+ * @param base {@code mainline} with the changes that the build assumes to land before its members. The command sees it as the
+ *     mainline, because a serial queue would test the members against it
+ * @param tip {@code base} with the members, if the build has any
  * @param isCheck whether the head was left out, so that the command must run as in a check of the mainline
  */
 record BuildCommits(String mainline, String base, String tip, boolean isCheck) {
@@ -19,10 +22,14 @@ record BuildCommits(String mainline, String base, String tip, boolean isCheck) {
         this(mainline, base, tip, false);
     }
 
-    static BuildCommits fromResult(String mainline, ApplyResult applied) {
-        List<String> commits = applied.commits();
+    static BuildCommits fromResult(String mainline, BuildRequest request, ApplyResult applied) {
+        Set<ChangeId> memberIds =
+                request.listMembers().stream().map(BuildRequest.Member::id).collect(Collectors.toSet());
+        int dependencyCount = (int) request.changes().stream()
+                .takeWhile(change -> !memberIds.contains(change.id()))
+                .count();
         return new BuildCommits(
-                mainline, commits.size() < 2 ? mainline : commits.get(commits.size() - 2), applied.tip());
+                mainline, dependencyCount == 0 ? mainline : applied.commits().get(dependencyCount - 1), applied.tip());
     }
 
     BuildCommits withoutHead() {

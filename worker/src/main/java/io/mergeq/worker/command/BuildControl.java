@@ -1,13 +1,17 @@
 package io.mergeq.worker.command;
 
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.TestResults;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.worker.BuildExecutor;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
-/** Passes the event loop's requests for one build to the thread that runs it, without blocking the loop. */
+/** Passes the event loop's requests for one build to the thread that runs it, and its early failures back, without blocking the loop. */
 final class BuildControl implements BuildExecutor.RunningBuild {
     /** The watchdog's deadline precedes the lease's by this fraction of the remaining lease, as killing takes time. */
     private static final double KILL_MARGIN_FRACTION = 0.05;
@@ -17,6 +21,7 @@ final class BuildControl implements BuildExecutor.RunningBuild {
     private volatile long killAtNs;
     private volatile boolean cancelled;
     private volatile boolean aborted;
+    private volatile List<FailedTest> failedTests = List.of();
 
     BuildControl(EventLoop loop, long deadlineMs) {
         this.loop = loop;
@@ -42,6 +47,16 @@ final class BuildControl implements BuildExecutor.RunningBuild {
         long remainingMs = deadlineMs - loop.getNowMs();
         killAtNs = nowNs + TimeUnit.MILLISECONDS.toNanos((long) (remainingMs * (1 - KILL_MARGIN_FRACTION)));
         signals.release();
+    }
+
+    @Override
+    public List<FailedTest> listFailedTests() {
+        return failedTests;
+    }
+
+    synchronized void addFailedTests(List<FailedTest> tests) {
+        failedTests = TestResults.limitFailedTests(
+                Stream.concat(failedTests.stream(), tests.stream()).toList());
     }
 
     long getKillAtNs() {

@@ -2,7 +2,6 @@ package io.mergeq.worker.command;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.mergeq.git.ApplyResult;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.OutputLimitException;
@@ -32,15 +31,15 @@ final class BuildOrigins {
 
     private final Git git;
     private final String mainlineCommit;
-    private final ApplyResult applied;
+    private final BuildCommits commits;
     private final List<String> ownOrigin = new ArrayList<>();
     private final Cache<String, Set<String>> versionsByRange =
             CacheBuilder.newBuilder().softValues().build();
 
-    BuildOrigins(Git git, String mainlineCommit, ApplyResult applied) {
+    BuildOrigins(Git git, BuildCommits commits) {
         this.git = git;
-        this.mainlineCommit = mainlineCommit;
-        this.applied = applied;
+        this.mainlineCommit = commits.mainline();
+        this.commits = commits;
     }
 
     List<String> getOrigin() throws GitException {
@@ -48,7 +47,7 @@ final class BuildOrigins {
             Set<String> versions;
             try {
                 versions = parseVersions(git.withOutputLimit(BuildCommits.MAX_DIFF_BYTES)
-                        .runUnchecked("", addRawOptions("diff-tree", mainlineCommit, applied.tip()))
+                        .runUnchecked("", addRawOptions("diff-tree", mainlineCommit, commits.tip()))
                         .requireSuccess()
                         .output());
             } catch (OutputLimitException e) {
@@ -66,13 +65,11 @@ final class BuildOrigins {
 
     /**
      * Returns whether the unlanded code of {@code origin} belongs to this build's dependencies, which it runs anyway. The
-     * head does not count, because a further build of it must not find the test results of the first.
+     * members do not count, because a further build of them must not find the test results of the first.
      */
     boolean isDependency(List<String> origin) throws GitException {
-        int commitCount = applied.commits().size();
-        return commitCount > 1
-                && readVersions(mainlineCommit, applied.commits().get(commitCount - 2))
-                        .containsAll(findUnlandedVersions(origin));
+        return !commits.base().equals(mainlineCommit)
+                && readVersions(mainlineCommit, commits.base()).containsAll(findUnlandedVersions(origin));
     }
 
     private Set<String> findUnlandedVersions(List<String> origin) throws GitException {

@@ -1,19 +1,19 @@
 package io.mergeq.worker.command;
 
 import com.google.common.base.Ascii;
-import io.mergeq.config.BuildConfig;
 import io.mergeq.config.Values;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.TestResults;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.Git;
+import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
-import io.mergeq.git.LegacyRestorer;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.OutputLimitException;
@@ -26,23 +26,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingDeque;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Takes a build through fetch, merge, checkout and command, while the calling thread waits. Thread-safe. */
 final class BuildRunner {
-    /** Delays the cancellation of a build that needs a landing first, so that it is not funded again in a tight loop. */
-    private static final Duration PENDING_SETTINGS_BACKOFF = Duration.ofSeconds(3);
-
     /** One failure without a {@link JobRepair} may be a flake. */
     private static final int REQUIRED_BASE_FAILURE_COUNT = 2;
-
-    private static final long WORKSPACE_POLL_INTERVAL_MS = 100;
 
     /** {@code EX_TEMPFAIL} of {@code sysexits.h}. */
     private static final int INFRASTRUCTURE_ERROR_STATUS = 75;
@@ -52,45 +43,56 @@ final class BuildRunner {
     private static final BuildReport MIRROR_DAMAGED =
             createReport(BuildResult.CANCELLED, "git reported damage in the worker's mirror");
 
-    private final BuildConfig config;
+    private final Optional<String> defaultCommand;
+    private final Duration timeout;
+    private final WorkerRepository repository;
     private final CommitFetcher fetcher;
     private final Mirror mirror;
     private final WatchdogClient watchdog;
     private final Executor threads;
 
-    /** A stack, so that builds use few checkouts, and the most recently updated ones. */
-    private final BlockingDeque<Workspace> freeWorkspaces;
-
     /** What the commands of one build share. */
     private record BuildContext(
             BuildRequest request, Workspace workspace, BuildOrigins origins, BuildControl control, BoundedLog log) {}
 
+    /** Creates a runner for one queue. {@code defaultCommand} builds a request without a job. */
     BuildRunner(
-            BuildConfig config,
+            Optional<String> defaultCommand,
+            Duration timeout,
+            WorkerRepository repository,
             CommitFetcher fetcher,
-            Mirror mirror,
-            WatchdogClient watchdog,
-            Executor threads,
-            List<Workspace> workspaces) {
-        this.config = config;
+            Executor threads) {
+        this.defaultCommand = defaultCommand;
+        this.timeout = timeout;
+        this.repository = repository;
         this.fetcher = fetcher;
-        this.mirror = mirror;
-        this.watchdog = watchdog;
+        this.mirror = repository.mirror();
+        this.watchdog = new WatchdogClient(threads, timeout);
         this.threads = threads;
-        this.freeWorkspaces = new LinkedBlockingDeque<>(workspaces);
     }
 
-    /** Returns the report once no process of the build is left. An exception is an infrastructure error. */
-    BuildReport runBuild(BuildRequest request, BuildControl control, BoundedLog log)
+    Mirror getMirror() {
+        return mirror;
+    }
+
+    /** Returns the report once no process of the build is left. */
+    BuildReport runBuild(
+            BuildRequest request, Workspace workspace, BuildControl control, BoundedLog log, TestListener tests)
+            throws InterruptedException {
+        try {
+            return runWithIntactMirror(request, workspace, control, log, tests);
+        } catch (IOException | IllegalArgumentException e) {
+            return createErrorReport(e);
+        }
+    }
+
+    private BuildReport runWithIntactMirror(
+            BuildRequest request, Workspace workspace, BuildControl control, BoundedLog log, TestListener tests)
             throws IOException, InterruptedException {
         int generation = mirror.getGeneration();
-        Workspace workspace = takeWorkspace(control);
-        if (workspace == null) {
-            return createStopReport(control);
-        }
         try {
-            workspace.startCleaning();
-            BuildReport report = runSteps(request, workspace, control, log);
+            workspace.startCleaning(repository);
+            BuildReport report = runSteps(request, workspace, control, log, tests);
             if (report.result() == BuildResult.FAILED) {
                 // The build's own git commands read the mirror's objects.
                 mirror.verifyPacks();
@@ -101,24 +103,11 @@ final class BuildRunner {
                 return MIRROR_DAMAGED;
             }
             throw e;
-        } finally {
-            workspace.runWhenIdle(() -> {
-                workspace.releaseCache();
-                freeWorkspaces.addFirst(workspace);
-            });
         }
     }
 
-    /** Waits if every workspace still finishes a step of a stopped build. Returns null if a stop is requested meanwhile. */
-    private @Nullable Workspace takeWorkspace(BuildControl control) throws InterruptedException {
-        Workspace workspace;
-        do {
-            workspace = freeWorkspaces.pollFirst(WORKSPACE_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
-        } while (workspace == null && !control.isStopRequested());
-        return workspace;
-    }
-
-    private BuildReport runSteps(BuildRequest request, Workspace workspace, BuildControl control, BoundedLog log)
+    private BuildReport runSteps(
+            BuildRequest request, Workspace workspace, BuildControl control, BoundedLog log, TestListener tests)
             throws IOException, InterruptedException {
         String mainlineCommit = request.mainlineCommit();
         if (mainlineCommit == null) {
@@ -127,24 +116,33 @@ final class BuildRunner {
         log.writeNote((request.job() == null ? "build " : "job " + request.job().name() + ", run ") + request.id()
                 + " of mainline " + mainlineCommit
                 + request.changes().stream().map(change -> " + " + change.id()).collect(Collectors.joining()));
+        if (request.groupMembers().size() > 1) {
+            log.writeNote("it tests a group: "
+                    + request.groupMembers().stream()
+                            .map(member -> member.id().value())
+                            .collect(Collectors.joining(", ")));
+        }
+        if (request.changes().stream().anyMatch(change -> GitChange.isFromUnsupportedLeader(change.payload()))) {
+            return createReport(
+                    BuildResult.CANCELLED,
+                    "the leader runs release 0.4 or earlier; stop every coordinator and upgrade it");
+        }
         Optional<String> fetchError = fetcher.fetchCommits(request, control);
         if (control.isStopRequested()) {
             return createStopReport(control);
         } else if (fetchError.isPresent()) {
-            // A build that its worker cancels is funded again, and never counts against the change.
-            return createReport(
-                    Mirror.MISSING_COMMIT_ERROR.matcher(fetchError.get()).find()
-                            ? BuildResult.LOST
-                            : BuildResult.CANCELLED,
-                    "cannot fetch from the repository: " + fetchError.get());
+            // A build that its worker cancels is funded again, and never counts against the change. That includes a
+            // missing
+            // commit, because this remote may lag behind the one that the leader reads.
+            return createReport(BuildResult.CANCELLED, fetchError.get());
         }
-        LegacyRestorer restorer = new LegacyRestorer(mirror);
+
         Optional<ApplyResult> merge = workspace.runStep(
                 threads,
                 control,
                 () -> new ChangeApplier(mirror)
                         .applyFetchedChanges(
-                                mainlineCommit, request.changes(), Instant.now().getEpochSecond(), restorer));
+                                mainlineCommit, request.changes(), Instant.now().getEpochSecond()));
         if (merge.isEmpty()) {
             return createStopReport(control);
         }
@@ -154,10 +152,10 @@ final class BuildRunner {
             return failure.toBuildReport();
         }
         boolean mayHaveDiverged = mayHaveDivergedChange(request, applied, log);
-        BuildReport report = buildCommit(request, workspace, applied, control, log);
+        BuildReport report =
+                buildCommit(request, workspace, applied, control, log, tests.dropFailuresIf(() -> mayHaveDiverged));
         // A named target would attribute the failure to the head, although a diverged dependency may have broken it.
-        return restorer.amendReport(
-                request, mayHaveDiverged ? createReport(report.result(), report.message()) : report);
+        return mayHaveDiverged ? TestReportCollector.removeTargets(report).withHints(List.of()) : report;
     }
 
     private boolean mayHaveDivergedChange(BuildRequest request, ApplyResult applied, BoundedLog log)
@@ -176,11 +174,16 @@ final class BuildRunner {
     }
 
     private BuildReport buildCommit(
-            BuildRequest request, Workspace workspace, ApplyResult applied, BuildControl control, BoundedLog log)
+            BuildRequest request,
+            Workspace workspace,
+            ApplyResult applied,
+            BuildControl control,
+            BoundedLog log,
+            TestListener tests)
             throws IOException, InterruptedException {
         String mainlineCommit = Objects.requireNonNull(request.mainlineCommit());
-        BuildCommits commits = BuildCommits.fromResult(mainlineCommit, applied);
-        BuildOrigins origins = new BuildOrigins(mirror.getGit(), mainlineCommit, applied);
+        BuildCommits commits = BuildCommits.fromResult(mainlineCommit, request, applied);
+        BuildOrigins origins = new BuildOrigins(mirror.getGit(), commits);
         BuildContext build = new BuildContext(request, workspace, origins, control, log);
         RequiredJob job = request.job();
         // A leader of an earlier release accepts such a job, and would land the change on a pass that hides a failure.
@@ -188,11 +191,21 @@ final class BuildRunner {
                 ? Optional.empty()
                 : JobRepair.findRefusal(mirror.getGit(), commits, job);
         if (refusal.isPresent()) {
-            control.awaitStopRequest(PENDING_SETTINGS_BACKOFF);
             return createReport(
                     BuildResult.CANCELLED, "waiting for the repair of " + JobFile.PATH + ": " + refusal.get());
         }
-        BuildReport report = runCommand(build, commits, job == null ? config.command() : job.command());
+        Optional<String> command = job == null ? defaultCommand : Optional.of(job.command());
+        if (command.isEmpty()) {
+            return createReport(
+                    BuildResult.LOST, "this worker has no build.command, and the mainline has no " + JobFile.PATH);
+        }
+        // An early failure could get the build cancelled before it tries the repair.
+        BuildReport report = runCommand(
+                build,
+                commits,
+                command.get(),
+                tests.dropFailuresIf(() -> job != null
+                        && JobRepair.findRepair(mirror.getGit(), commits, job).isPresent()));
         if (report.result() == BuildResult.PASSED) {
             workspace.retainCache(origins);
         } else if (isCommandFailure(report)) {
@@ -200,7 +213,10 @@ final class BuildRunner {
             Git git = new Git(mirror.getDirectory());
             report = report.withHints(
                     HintFinder.findHints(git, request, applied.commits(), workspace.readErrorLocations()));
-            return job == null ? report : tryRepair(build, commits, job).orElse(report);
+            // A group that edits the jobs cannot land, so only a build of the edit alone tries it as a repair.
+            return job == null || request.groupMembers().size() > 1
+                    ? report
+                    : tryRepair(build, commits, job).orElse(report);
         }
         return report;
     }
@@ -214,7 +230,7 @@ final class BuildRunner {
         }
         build.log.writeNote("the change only edits the jobs, so job " + job.name() + " runs again without it");
         for (int count = 0; count < REQUIRED_BASE_FAILURE_COUNT; count++) {
-            BuildReport baseReport = runCommand(build, commits.withoutHead(), job.command());
+            BuildReport baseReport = runCommand(build, commits.withoutHead(), job.command(), TestListener.NONE);
             if (!isCommandFailure(baseReport)) {
                 return Optional.of(baseReport).filter(report -> report.result() != BuildResult.PASSED);
             }
@@ -222,28 +238,33 @@ final class BuildRunner {
         build.log.writeNote(
                 "job " + job.name() + " fails without the change too, so the change's version of it decides");
         Optional<String> command = repair.get().command();
+        if (command.isEmpty()) {
+            return Optional.of(BuildReport.of(BuildResult.PASSED));
+        }
+        // The results of another command say nothing about this job.
         return Optional.of(
-                command.isEmpty() ? BuildReport.of(BuildResult.PASSED) : runCommand(build, commits, command.get()));
+                runCommand(build, commits, command.get(), TestListener.NONE).withTestResults(TestResults.NONE));
     }
 
     private static boolean isCommandFailure(BuildReport report) {
         return report.result() == BuildResult.FAILED && !report.message().startsWith(INVALID_TREE_PREFIX);
     }
 
-    private BuildReport runCommand(BuildContext build, BuildCommits commits, String command)
+    private BuildReport runCommand(BuildContext build, BuildCommits commits, String command, TestListener tests)
             throws IOException, InterruptedException {
         BuildRequest request = build.request;
         Workspace workspace = build.workspace;
         BuildControl control = build.control;
-        try {
+        try (WatchdogClient.Session session = watchdog.startWatchdog(workspace)) {
+            threads.execute(repository.sandbox()::prefetchHiddenPaths);
             Callable<Workspace> preparation = () -> {
                 workspace.releaseCache();
                 workspace.prepareCache(build.origins, request.kind() == BuildKind.MAINLINE_CHECK || commits.isCheck());
-                workspace.prepareBuild(commits, command, request.targets());
+                workspace.prepareBuild(commits, command, request);
                 return workspace;
             };
-            Optional<String> error =
-                    fetcher.retryFetch(request, control, () -> tryPrepareWorkspace(workspace, control, preparation));
+            Optional<String> error = fetcher.retryFetch(
+                    request, "the tree's files", control, () -> tryPrepareWorkspace(workspace, control, preparation));
             if (control.isStopRequested()) {
                 return createStopReport(control);
             } else if (error.isPresent()) {
@@ -251,13 +272,15 @@ final class BuildRunner {
                 // queue.
                 return createReport(
                         CheckoutErrors.isTemporary(error.get()) ? BuildResult.CANCELLED : BuildResult.LOST,
-                        "cannot fetch the tree's files: " + error.get());
+                        error.get());
             }
             Map<String, String> environment = BuildEnvironment.createVariables(request, commits, workspace);
-            return toReport(watchdog.runCommand(workspace, environment, control, build.log), workspace);
+            TestReportCollector collector = new TestReportCollector(workspace, request.targets(), tests);
+            CommandOutcome outcome =
+                    collector.watchCommand(threads, () -> session.runCommand(environment, control, build.log));
+            return collector.addResults(toReport(outcome, workspace), build.log);
         } catch (GitException e) {
             if (CheckoutErrors.hasPendingSettings(e)) {
-                control.awaitStopRequest(PENDING_SETTINGS_BACKOFF);
                 return createReport(BuildResult.CANCELLED, String.valueOf(e.getMessage()));
             } else if (CheckoutErrors.isInvalidTree(e)) {
                 return createReport(BuildResult.FAILED, INVALID_TREE_PREFIX + e.getMessage());
@@ -296,22 +319,26 @@ final class BuildRunner {
                                 workspace.readFailedTargets(),
                                 "the command exited with status " + outcome.exitStatus());
                 };
-            case TIMED_OUT ->
-                new BuildReport(
-                        BuildResult.FAILED,
-                        workspace.readFailedTargets(),
-                        BuildReport.TIMEOUT_MESSAGE_PREFIX + Values.formatDuration(config.timeout()));
+            case TIMED_OUT -> BuildReport.createTimeout(workspace.readFailedTargets(), Values.formatDuration(timeout));
             case CANCELLED -> BuildReport.of(BuildResult.CANCELLED);
             case LEASE_ENDED -> BuildReport.SESSION_END;
         };
     }
 
-    private static BuildReport createStopReport(BuildControl control) {
+    static BuildReport createErrorReport(Exception error) {
+        return createReport(BuildResult.LOST, "cannot run the build: " + error.getMessage());
+    }
+
+    static BuildReport createStopReport(BuildControl control) {
         return control.isAborted() ? BuildReport.SESSION_END : BuildReport.of(BuildResult.CANCELLED);
     }
 
     /** Creates a report that names no target. {@code message} is truncated, because the report is replicated. */
     static BuildReport createReport(BuildResult result, String message) {
-        return new BuildReport(result, List.of(), Ascii.truncate(message, MAX_MESSAGE_LENGTH, "..."));
+        return new BuildReport(result, List.of(), truncateMessage(message));
+    }
+
+    static String truncateMessage(String message) {
+        return Ascii.truncate(message, MAX_MESSAGE_LENGTH, "...");
     }
 }

@@ -1,10 +1,13 @@
 package io.mergeq.worker.command;
 
+import io.mergeq.core.model.BuildSource;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
 import io.mergeq.git.GitTask;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.WorkingTrees;
+import io.mergeq.protocol.session.SubmoduleProto.FindCommitResponse;
 import io.mergeq.sandbox.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,12 +16,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,8 +57,12 @@ final class Checkout {
     private final Path directory;
     private final Path gitDirectory;
     private final Mirror mirror;
+    private final PrimaryRepository primary;
     private final Git git;
     private final List<Checkout> submoduleCheckouts = new ArrayList<>();
+
+    /** The source of the latest reset. A submodule has the same access, and its own default branch. */
+    private BuildSource source = BuildSource.DEFAULT;
 
     /** Empty unless the remote was renamed. */
     private String redirectedLfsUrl = "";
@@ -66,7 +73,8 @@ final class Checkout {
     /** Returns whether the next reset may keep files. It is null if no cleaning has started since the latest reset. */
     private @Nullable GitTask<Boolean> cleaning;
 
-    Checkout(Path directory, Path gitDirectory, Mirror mirror) {
+    Checkout(Path directory, Path gitDirectory, Mirror mirror, PrimaryRepository primary) {
+        this.primary = primary;
         this.directory = directory;
         this.gitDirectory = gitDirectory;
         this.mirror = mirror;
@@ -89,7 +97,9 @@ final class Checkout {
      *
      * @param rewritesFiles whether to write every file again, so that each is newer than any output of an earlier build
      */
-    void resetToCommit(BuildCommits commits, boolean rewritesFiles) throws IOException, InterruptedException {
+    void resetToCommit(BuildCommits commits, BuildSource newSource, boolean rewritesFiles)
+            throws IOException, InterruptedException {
+        source = newSource;
         startCleaning();
         GitTask<Boolean> startedCleaning = Objects.requireNonNull(cleaning);
         cleaning = null;
@@ -110,6 +120,17 @@ final class Checkout {
         isComplete = true;
     }
 
+    /** Deletes the working tree and its git directory, after any cleaning has ended. */
+    void deleteFiles() throws IOException, InterruptedException {
+        GitTask<Boolean> startedCleaning = cleaning;
+        cleaning = null;
+        if (startedCleaning != null) {
+            startedCleaning.run();
+        }
+        isComplete = false;
+        FileTrees.deletePaths(gitDirectory, directory);
+    }
+
     private void resetTree(BuildCommits commits, boolean keepsFiles) throws IOException, InterruptedException {
         String commit = commits.tip();
         if (!keepsFiles || !tryIncrementalReset(commits)) {
@@ -123,7 +144,8 @@ final class Checkout {
         Files.copy(
                 gitDirectory.resolve("index"), buildGitDirectory.resolve("index"), StandardCopyOption.COPY_ATTRIBUTES);
         Files.writeString(
-                buildGitDirectory.resolve("packed-refs"), mirror.getCloneRefs().formatPackedRefs(commits.base()));
+                buildGitDirectory.resolve("packed-refs"),
+                mirror.getCloneRefs().formatPackedRefs(source.branch(), commits.base()));
     }
 
     /** Returns the directories outside the working tree that its git commands read. They hold no credentials. */
@@ -143,9 +165,9 @@ final class Checkout {
                     || !FileTrees.tryUndoModifications(directory, getTimestampPath())) {
                 return false;
             }
-            untrackSubmodules();
+            WorkingTrees.untrackSubmodules(git, "HEAD");
             git.runCommand("clean", "-ffdxq");
-            return !FileTrees.mayHaveExtendedAttributes(directory, getTimestampPath());
+            return !FileTrees.mayHaveExtendedAttributes(getTimestampPath());
         } catch (IOException e) {
             LOGGER.warn("Recreating the checkout {}, which cannot be cleaned: {}", directory, e.getMessage());
             return false;
@@ -170,7 +192,7 @@ final class Checkout {
     private boolean tryIncrementalReset(BuildCommits commits) {
         try {
             // Git only warns about a file that it cannot delete.
-            return !changesAttributes(commits.tip())
+            return !WorkingTrees.changesAttributes(git, "HEAD", commits.tip())
                     && !checkOutCommit(commits).errorOutput().contains("unable to");
         } catch (IOException e) {
             LOGGER.warn("Recreating the checkout {}: {}", directory, e.getMessage());
@@ -183,16 +205,6 @@ final class Checkout {
         return git.runUnchecked("", List.of("grep", "--no-index", "-qIE", "-e", regex))
                         .exitStatus()
                 != 1;
-    }
-
-    /** Git does not rewrite an unchanged file whose attributes, such as its line endings, have changed. */
-    private boolean changesAttributes(String commit) throws IOException {
-        return git
-                .withOutputLimit(BuildCommits.MAX_DIFF_BYTES)
-                .runCommand("diff-tree", "-r", "-z", "--name-only", "HEAD", commit, "--")
-                .splitFields()
-                .stream()
-                .anyMatch(path -> ("/" + path).endsWith("/.gitattributes"));
     }
 
     private boolean changesFile(String oldCommit, String newCommit, String path) throws GitException {
@@ -218,9 +230,18 @@ final class Checkout {
 
     /** Only landed settings and the remote choose the LFS server, to which the worker may send its credentials. */
     private GitResult runCheckout(BuildCommits commits) throws IOException {
-        return git.withVariable("MERGEQ_LFS_SETTINGS", commits.mainline() + ":" + LFS_SETTINGS_FILE)
-                .withVariable("MERGEQ_LFS_DEFAULT_URL", redirectedLfsUrl)
-                .runCommand("checkout", "--quiet", "--force", "--detach", commits.tip());
+        String settings = commits.mainline() + ":" + LFS_SETTINGS_FILE;
+        Optional<String> refusal = ForbiddenRepositories.findLfsRefusal(source, git, settings);
+        try {
+            // A tree without LFS files can still repair the settings.
+            return git.withVariable("MERGEQ_LFS_SETTINGS", refusal.isPresent() ? SubmoduleSettings.NO_COMMIT : settings)
+                    .withVariable("MERGEQ_LFS_DEFAULT_URL", redirectedLfsUrl)
+                    .runCommand("checkout", "--quiet", "--force", "--detach", commits.tip());
+        } catch (GitException e) {
+            throw refusal.isPresent() && CheckoutErrors.isLfsError(e)
+                    ? new GitException(refusal.get() + "; " + e.getMessage())
+                    : e;
+        }
     }
 
     /**
@@ -246,6 +267,7 @@ final class Checkout {
         for (Submodule submodule : submodules) {
             if (submodule.url() != null) {
                 Set<String> resolvedUrls = resolveUrl(submodule);
+                ForbiddenRepositories.checkSubmodule(source, resolvedUrls);
                 if (!landedUrls.containsAll(resolvedUrls) && pendingUrls.containsAll(resolvedUrls)) {
                     throw new GitException(
                             CheckoutErrors.PENDING_SETTINGS + ": the entry of the submodule " + submodule.url());
@@ -253,7 +275,9 @@ final class Checkout {
                 Checkout checkout = new Checkout(
                         directory.resolve(submodule.path()),
                         gitDirectory.resolve("submodule-" + submoduleCheckouts.size()),
-                        mirror.getSubmodules().fetchCommit(submodule.url(), submodule.commit(), landedUrls));
+                        fetchSubmodule(submodule, submodule.url(), landedUrls),
+                        primary.resolveSubmodule(submodule.url()));
+                checkout.source = BuildSource.DEFAULT.withAccess(source.access());
                 List<String> pins = landedSubmodules.stream()
                         .filter(landed -> landed.path().equals(submodule.path())
                                 || resolveUrl(landed).equals(resolvedUrls))
@@ -266,6 +290,22 @@ final class Checkout {
                 checkout.checkOutSubmodules(submodule.commit(), settings.listUrlCommits(), landedUrls, pendingUrls);
                 submoduleCheckouts.add(checkout);
             }
+        }
+    }
+
+    /** A missing commit is the change's fault only if the primary repository lacks it too. */
+    private Mirror fetchSubmodule(Submodule submodule, String url, Set<String> landedUrls) throws IOException {
+        try {
+            return mirror.getSubmodules().fetchCommit(url, submodule.commit(), landedUrls);
+        } catch (GitException e) {
+            if (CheckoutErrors.isInvalidTree(e) && !Collections.disjoint(landedUrls, resolveUrl(submodule))) {
+                FindCommitResponse answer =
+                        primary.resolveSubmodule(url).findSubmoduleCommit(List.of(), submodule.commit());
+                if (answer.getIsPresent() || CheckoutErrors.isTemporary(answer.getError())) {
+                    throw CheckoutErrors.createLagError(url, submodule.commit(), answer.getError());
+                }
+            }
+            throw e;
         }
     }
 
@@ -289,16 +329,6 @@ final class Checkout {
 
     private Set<String> readUrls(String commit) throws GitException {
         return mirror.getSubmodules().resolveUrls(Submodule.listUrls(git, commit));
-    }
-
-    /** Git does not clean the directory of a submodule that is in the index. */
-    private void untrackSubmodules() throws IOException {
-        String paths = Submodule.listGitlinks(git, "HEAD", Map.of()).stream()
-                .map(submodule -> submodule.path() + "\0")
-                .collect(Collectors.joining());
-        if (!paths.isEmpty()) {
-            git.runWithInput(paths, "update-index", "--force-remove", "-z", "--stdin");
-        }
     }
 
     /** Writes the minimal layout of gitrepository-layout(5), with a detached HEAD and the mirror's objects. */

@@ -28,6 +28,13 @@ final class CheckoutErrors {
         return TEMPORARY_ERROR.matcher(message).find();
     }
 
+    /** Returns the temporary outage for a commit of a submodule that the primary repository has, or with {@code primaryError} may have. */
+    static GitException createLagError(String url, String commit, String primaryError) {
+        return new GitException(SubmoduleMirrors.UNAVAILABLE_SUBMODULE + ": " + url + " lacks commit " + commit
+                + ", which is temporary if build.repository_url names a mirror; "
+                + (primaryError.isEmpty() ? "the coordinators' repository has it" : primaryError));
+    }
+
     /** Returns whether no worker can check out the tree. */
     static boolean isInvalidTree(GitException error) {
         return INVALID_TREE.matcher(String.valueOf(error.getMessage())).find();

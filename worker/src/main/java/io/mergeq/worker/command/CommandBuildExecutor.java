@@ -4,14 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.mergeq.api.ApiJson;
+import io.mergeq.api.BuildTests;
 import io.mergeq.config.BuildConfig;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.git.Mirror;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.logs.LogChunk;
+import io.mergeq.protocol.session.WorkerProblem;
 import io.mergeq.sandbox.Sandbox;
 import io.mergeq.worker.BuildExecutor;
 import java.io.Closeable;
@@ -19,14 +20,22 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,21 +48,51 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
     /** After this time without a successful fetch, the build is given up, so that another worker can try. */
     private static final Duration FETCH_RETRY_TIMEOUT = Duration.ofMinutes(2);
 
-    /** Delays the report of an infrastructure error, so that a broken worker does not lose builds in a tight loop. */
+    /** Delays the report of a build that is lost or given up, so that it is not funded again in a tight loop. */
     private static final Duration ERROR_BACKOFF = Duration.ofSeconds(3);
+
+    /** By default, a worker keeps this many checkouts more than it has slots. */
+    private static final int SPARE_CHECKOUT_COUNT = 16;
 
     private final EventLoop loop;
     private final Path directory;
     private final BuildLogSink logSink;
     private final ExecutorService buildThreads = Executors.newCachedThreadPool(createThreadFactory("mergeq-build-%d"));
-    private final ExecutorService fetchThreads;
-    private final BuildRunner runner;
 
-    /** Creates an executor, after killing every build process that an earlier worker on {@code dataDirectory} left. */
+    private final ScheduledExecutorService diskThread =
+            Executors.newSingleThreadScheduledExecutor(createThreadFactory("mergeq-disk"));
+    private final ProblemTracker problems = new ProblemTracker();
+    private final UnreachableRemotes outages = new UnreachableRemotes(buildThreads);
+    private final BuildConfig config;
+    private final Duration fetchRetryTimeout;
+    private final WorkerRepositories repositories;
+    private final DiskGuard guard;
+
+    /**
+     * Creates an executor, after killing every build process that an earlier worker on {@code dataDirectory} left.
+     *
+     * @param primaries maps {@link BuildSource#repository} to the copy that the coordinators read
+     * @param checksAccount see {@link PushAccessCheck#hasPushCredential}
+     */
     public CommandBuildExecutor(
-            EventLoop loop, BuildConfig config, Path dataDirectory, int slotCount, BuildLogSink logSink)
+            EventLoop loop,
+            BuildConfig config,
+            Path dataDirectory,
+            int slotCount,
+            BuildLogSink logSink,
+            Function<String, PrimaryRepository> primaries,
+            boolean checksAccount)
             throws IOException {
-        this(loop, config, dataDirectory, slotCount, logSink, FETCH_RETRY_TIMEOUT);
+        this(
+                loop,
+                config,
+                dataDirectory,
+                slotCount,
+                logSink,
+                primaries,
+                checksAccount,
+                FETCH_RETRY_TIMEOUT,
+                new DiskProbe());
     }
 
     CommandBuildExecutor(
@@ -62,34 +101,47 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
             Path dataDirectory,
             int slotCount,
             BuildLogSink logSink,
-            Duration fetchRetryTimeout)
+            Function<String, PrimaryRepository> primaries,
+            boolean checksAccount,
+            Duration fetchRetryTimeout,
+            DiskProbe diskProbe)
             throws IOException {
         this.loop = loop;
         this.logSink = logSink;
-        this.directory =
-                Files.createDirectories(dataDirectory.resolve("builds")).toRealPath();
+        this.config = config;
+        this.fetchRetryTimeout = fetchRetryTimeout;
+        this.directory = Files.createDirectories(WorkerDisk.getBuildsDirectory(dataDirectory))
+                .toRealPath();
         ProcessMarker marker = ProcessMarker.forWorker(directory);
         marker.killProcesses();
-        Sandbox sandbox = Sandbox.open(config.sandbox(), dataDirectory);
-        Mirror mirror =
-                Mirror.open(dataDirectory.resolve("mirror.git"), config.repositoryUrl(), config.maxReadsPerSecond());
-        this.fetchThreads = Executors.newFixedThreadPool(slotCount, createThreadFactory("mergeq-fetch-%d"));
-        SlotCaches caches = new SlotCaches(dataDirectory, slotCount);
-        this.runner = new BuildRunner(
+        WorkerDisk disk = new WorkerDisk(diskProbe, dataDirectory, Sandbox.listWritablePaths(config.sandbox()));
+        disk.freeSpaceForStart();
+        this.repositories = new WorkerRepositories(
                 config,
-                new CommitFetcher(mirror, fetchThreads, new Random(), fetchRetryTimeout),
-                mirror,
-                new WatchdogClient(buildThreads, config.timeout()),
-                buildThreads,
-                IntStream.range(0, slotCount)
-                        .mapToObj(index -> new Workspace(
-                                directory.resolve(Integer.toString(index)),
-                                marker.forWorkspace(index),
-                                mirror,
-                                sandbox,
-                                caches,
-                                index))
-                        .toList());
+                dataDirectory,
+                new WorkerRepositories.Services(primaries, checksAccount, () -> createFetchExecutor(slotCount)));
+        int maxCheckoutCount = Math.max(slotCount, config.maxCheckoutCount().orElse(slotCount + SPARE_CHECKOUT_COUNT));
+        this.guard = new DiskGuard(
+                new WorkspacePool(dataDirectory, slotCount, maxCheckoutCount, marker, repositories),
+                disk,
+                problems,
+                diskThread);
+        repositories.deleteUnusedMirrors();
+    }
+
+    @Override
+    public List<WorkerProblem> listProblems() {
+        List<WorkerProblem> recorded = problems.listProblems();
+        return outages.findProblem()
+                .map(outage -> Stream.concat(
+                                Stream.of(outage), recorded.stream().filter(problem -> problem.kind() != outage.kind()))
+                        .toList())
+                .orElse(recorded);
+    }
+
+    @Override
+    public List<String> listUnreachableRepositories() {
+        return outages.listRepositories();
     }
 
     @Override
@@ -106,10 +158,11 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
     @Override
     public void close() {
         buildThreads.shutdownNow();
-        fetchThreads.shutdownNow();
+
+        diskThread.shutdownNow();
         try {
             buildThreads.awaitTermination(CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
-            fetchThreads.awaitTermination(CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
@@ -118,8 +171,8 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
     private BuildReport runBuild(BuildRequest request, BuildControl control) {
         try {
             BuildReport report = runLoggedBuild(request, control);
-            if (report.result() == BuildResult.LOST) {
-                LOGGER.warn("Build {} is lost: {}", request.id(), report.message());
+            if (!report.result().isConclusive() && !report.message().isEmpty()) {
+                LOGGER.warn("Build {} has no result: {}", request.id(), report.message());
                 control.awaitStopRequest(ERROR_BACKOFF);
             }
             return report;
@@ -130,27 +183,81 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
     }
 
     private BuildReport runLoggedBuild(BuildRequest request, BuildControl control) throws InterruptedException {
-        try (BoundedLog log =
-                new BoundedLog(directory.resolve(request.id() + ".log"), LogChunk.HEAD_BYTES, LogChunk.TAIL_BYTES)) {
+        try (BoundedLog log = openLog(request)) {
             logSink.openLog(request.id(), offset -> readChunk(log, offset));
+            AtomicReference<BuildTests> reports = new AtomicReference<>(BuildTests.EMPTY);
+            // With check targets, a failure counts only once the mainline has passed on this machine.
+            TestListener tests = new TestListener(control::addFailedTests, reports::set)
+                    .dropFailuresIf(() -> !request.checkTargets().isEmpty());
             BuildReport report;
             try {
-                report = runner.runBuild(request, control, log);
-            } catch (IOException | IllegalArgumentException e) {
-                report = createErrorReport(e);
+                report = runInRepository(request, control, log, tests);
+            } catch (IOException e) {
+                report = BuildRunner.createErrorReport(e);
             }
-            storeLog(request.id(), report, log);
+            storeLog(request.id(), report, log, Objects.requireNonNull(reports.get()));
             return report;
         } catch (IOException e) {
-            return createErrorReport(e);
+            return BuildRunner.createErrorReport(e);
+        }
+    }
+
+    private BuildReport runInRepository(BuildRequest request, BuildControl control, BoundedLog log, TestListener tests)
+            throws IOException, InterruptedException {
+        CheckoutKey key = CheckoutKey.fromSource(request.source());
+        repositories.retainRepository(key);
+        try {
+            WorkerRepository repository = repositories.openRepository(request.source());
+            BuildRunner runner = new BuildRunner(
+                    Optional.ofNullable(request.source().command()).or(config::command),
+                    Optional.ofNullable(request.source().timeoutMs())
+                            .map(Duration::ofMillis)
+                            .orElse(config.timeout()),
+                    repository,
+                    new CommitFetcher(repository, outages, new Random(), fetchRetryTimeout, problems),
+                    buildThreads);
+            return addOwnCheck(runner, request, guard.runBuild(runner, request, control, log, tests), control, log);
+        } finally {
+            repositories.releaseRepository(key);
+        }
+    }
+
+    private BoundedLog openLog(BuildRequest request) {
+        return new BoundedLog(directory.resolve(request.id() + ".log"), LogChunk.HEAD_BYTES, LogChunk.TAIL_BYTES);
+    }
+
+    /** Runs the check that {@code request} demands after a failure. Its output would hide the errors at the end of {@code log}. */
+    private BuildReport addOwnCheck(
+            BuildRunner runner, BuildRequest request, BuildReport report, BuildControl control, BoundedLog log)
+            throws IOException, InterruptedException {
+        boolean mayBeCausedByMachine = report.result() == BuildResult.LOST
+                || (report.result() == BuildResult.FAILED && report.mergeFailure() == null);
+        if (request.checkTargets().isEmpty() || !mayBeCausedByMachine || control.isStopRequested()) {
+            return report;
+        }
+        try (BoundedLog checkLog = BoundedLog.createInMemory()) {
+            BuildReport check = guard.runBuild(
+                    runner, request.toMainlineCheck(request.checkTargets()), control, checkLog, TestListener.NONE);
+            if (control.isStopRequested()) {
+                return BuildRunner.createStopReport(control);
+            }
+            boolean hasPassed = check.result() == BuildResult.PASSED;
+            log.writeNote(
+                    hasPassed
+                            ? "the mainline alone passes on this machine"
+                            : "the mainline alone does not pass on this machine either: " + check.message());
+            // A loss counts without a check too, because a build can end its job.
+            return report.result() == BuildResult.LOST && !hasPassed
+                    ? BuildRunner.createReport(BuildResult.CANCELLED, report.message())
+                    : report.withPassedCheck(hasPassed);
         }
     }
 
     /** Only a failure waits for its log to be stored, so that its author finds the log as soon as the verdict. */
-    private void storeLog(BuildId build, BuildReport report, BoundedLog log) {
+    private void storeLog(BuildId build, BuildReport report, BoundedLog log, BuildTests tests) {
         log.writeNote(
                 ApiJson.formatEnum(report.result()) + (report.message().isEmpty() ? "" : ": " + report.message()));
-        CompletableFuture<Void> stored = logSink.storeLog(build, report.result(), readLog(log));
+        CompletableFuture<Void> stored = logSink.storeLog(build, report.result(), readLog(log), tests);
         if (report.result() == BuildResult.FAILED) {
             stored.copy()
                     .completeOnTimeout(null, LOG_STORE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
@@ -178,8 +285,22 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
         return ("mergeq: the worker lost this log: " + error.getMessage() + "\n").getBytes(UTF_8);
     }
 
-    private static BuildReport createErrorReport(Exception error) {
-        return BuildRunner.createReport(BuildResult.LOST, "cannot run the build: " + error.getMessage());
+    /** Returns an executor that runs at most {@code maxTaskCount} tasks at once, and has no thread while it is idle. */
+    private Executor createFetchExecutor(int maxTaskCount) {
+        Semaphore permits = new Semaphore(maxTaskCount, true);
+        return task -> buildThreads.execute(() -> {
+            try {
+                permits.acquire();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                return;
+            }
+            try {
+                task.run();
+            } finally {
+                permits.release();
+            }
+        });
     }
 
     private static ThreadFactory createThreadFactory(String nameFormat) {

@@ -2,7 +2,7 @@ package io.mergeq.worker.command;
 
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.shell.ShellScript;
-import io.mergeq.core.ledger.RequiredJob;
+import io.mergeq.core.model.RequiredJob;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.OutputLimitException;
@@ -14,7 +14,7 @@ import java.util.Optional;
  * A change that replaces or removes a required job, and edits no other file. If that job also fails without the change, its
  * failure says nothing about the change, and would keep the job's repair from landing.
  *
- * @param command the job's new command, unless the job is removed or moves to other workers
+ * @param command the job's new command, unless the job is removed or moves to other workers or to the team's CI
  */
 record JobRepair(Optional<String> command) {
     /** Returns why {@code job} cannot decide on a change, unless the tip of {@code commits} has repaired the file. */
@@ -41,8 +41,9 @@ record JobRepair(Optional<String> command) {
                 return Optional.empty();
             }
             command = JobFile.loadJobs(git, commits.tip(), pattern -> true).stream()
-                    .filter(edited ->
-                            edited.name().equals(job.name()) && edited.labels().equals(job.labels()))
+                    .filter(edited -> !edited.runsOnTeamCi()
+                            && edited.name().equals(job.name())
+                            && edited.labels().equals(job.labels()))
                     .map(RequiredJob::command)
                     .findFirst();
         } catch (ConfigException | OutputLimitException e) {

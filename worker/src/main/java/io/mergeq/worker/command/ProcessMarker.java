@@ -3,18 +3,19 @@ package io.mergeq.worker.command;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Identifies the processes of a build by their soft {@code RLIMIT_LOCKS}. Linux does not enforce that limit, shows it in
@@ -27,7 +28,7 @@ import java.util.regex.Pattern;
  */
 record ProcessMarker(long minLimit, long maxLimit) {
     private static final String LIMIT_NAME = "Max file locks";
-    private static final Pattern SOFT_LIMIT = Pattern.compile(LIMIT_NAME + " +(\\d{1,18}) ");
+    private static final int MAX_LIMIT_DIGITS = 18;
     private static final int WORKSPACE_INDEX_BITS = 20;
     private static final long WORKER_HASH_MASK = (1L << 38) - 1;
     private static final long MAX_SCAN_INTERVAL_MS = 500;
@@ -37,7 +38,7 @@ record ProcessMarker(long minLimit, long maxLimit) {
 
     /** Returns the marker that matches every build of the worker that owns {@code directory}. */
     static ProcessMarker forWorker(Path directory) throws IOException {
-        if (!readProcessFile(ProcessHandle.current(), "limits").contains(LIMIT_NAME)) {
+        if (!readProcessFile("self", "limits").contains(LIMIT_NAME)) {
             throw new IOException("a worker with a build command requires Linux: /proc/self/limits is not readable");
         }
         Object inode =
@@ -57,10 +58,22 @@ record ProcessMarker(long minLimit, long maxLimit) {
 
     /** Returns the live processes with this marker, except the calling process. */
     List<ProcessHandle> findProcesses() {
-        long ownPid = ProcessHandle.current().pid();
-        return ProcessHandle.allProcesses()
-                .filter(process -> process.pid() != ownPid && matchesProcess(process) && isRunning(process))
-                .toList();
+        String[] names = new File("/proc").list();
+        if (names == null) {
+            throw new IllegalStateException("cannot list /proc");
+        }
+        String ownPid = Long.toString(ProcessHandle.current().pid());
+        List<ProcessHandle> processes = new ArrayList<>();
+        for (String pid : names) {
+            if (Character.isDigit(pid.charAt(0)) && !pid.equals(ownPid) && matchesProcess(pid)) {
+                // A handle signals no later process with its pid, so the marker is read again once the handle exists.
+                Optional<ProcessHandle> process = ProcessHandle.of(Long.parseLong(pid));
+                if (process.isPresent() && matchesProcess(pid) && isRunning(pid)) {
+                    processes.add(process.get());
+                }
+            }
+        }
+        return processes;
     }
 
     /** Sends SIGKILL to the processes with this marker, and blocks until none is left. */
@@ -80,24 +93,31 @@ record ProcessMarker(long minLimit, long maxLimit) {
         }
     }
 
-    private boolean matchesProcess(ProcessHandle process) {
-        Matcher matcher = SOFT_LIMIT.matcher(readProcessFile(process, "limits"));
-        if (!matcher.find()) {
+    /** It runs for each process of the machine in a new JVM, where a regular expression costs more than the system calls. */
+    private boolean matchesProcess(String pid) {
+        String limits = readProcessFile(pid, "limits");
+        int nameIndex = limits.indexOf(LIMIT_NAME);
+        if (nameIndex < 0) {
             return false;
         }
-        long limit = Long.parseLong(matcher.group(1));
+        String values = limits.substring(nameIndex + LIMIT_NAME.length()).trim();
+        int digitCount = values.indexOf(' ');
+        if (digitCount < 0 || digitCount > MAX_LIMIT_DIGITS || !Character.isDigit(values.charAt(0))) {
+            return false;
+        }
+        long limit = Long.parseLong(values.substring(0, digitCount));
         return minLimit <= limit && limit <= maxLimit;
     }
 
     /** A zombie has ended, unless only its main thread has exited. */
-    private static boolean isRunning(ProcessHandle process) {
-        String status = readProcessFile(process, "status");
+    private static boolean isRunning(String pid) {
+        String status = readProcessFile(pid, "status");
         return !(status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n"));
     }
 
     /** Returns an empty string if the process no longer exists. The stream, unlike a channel, ignores interrupts. */
-    private static String readProcessFile(ProcessHandle process, String name) {
-        try (InputStream stream = new FileInputStream("/proc/" + process.pid() + "/" + name)) {
+    private static String readProcessFile(String pid, String name) {
+        try (InputStream stream = new FileInputStream("/proc/" + pid + "/" + name)) {
             return new String(stream.readAllBytes(), ISO_8859_1);
         } catch (IOException e) {
             return "";

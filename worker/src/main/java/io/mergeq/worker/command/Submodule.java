@@ -25,7 +25,8 @@ record Submodule(String path, String commit, @Nullable String url) {
     }
 
     /** Returns the gitlinks of {@code commit}, whether or not it has a {@code .gitmodules}. */
-    static List<Submodule> listGitlinks(Git git, String commit, Map<String, String> urlsByPath) throws GitException {
+    private static List<Submodule> listGitlinks(Git git, String commit, Map<String, String> urlsByPath)
+            throws GitException {
         return git.runCommand("ls-tree", "-r", "-d", "-z", commit).splitFields().stream()
                 .filter(entry -> entry.startsWith(ENTRY_PREFIX))
                 .map(entry -> entry.substring(ENTRY_PREFIX.length()).split("\t", 2))

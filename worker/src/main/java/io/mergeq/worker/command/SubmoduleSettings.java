@@ -19,7 +19,7 @@ import java.util.Set;
  */
 record SubmoduleSettings(
         SubmoduleMirrors mirrors, Mirror mirror, Submodule submodule, List<String> pins, Set<String> landedUrls) {
-    private static final String NO_COMMIT = "0".repeat(40);
+    static final String NO_COMMIT = "0".repeat(40);
 
     /** Returns the commit whose {@code .lfsconfig} applies, or {@link #NO_COMMIT}. */
     String findLfsCommit() throws IOException {

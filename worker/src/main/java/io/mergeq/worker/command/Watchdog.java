@@ -3,6 +3,8 @@ package io.mergeq.worker.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
+import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -15,7 +17,8 @@ import java.util.concurrent.TimeUnit;
  * The process that starts one build's command and ends its process tree, even if the worker is killed or paused. It uses
  * only the JDK, so that it starts quickly.
  *
- * <p>It prints {@link #READY}, and then reads lines: {@link #CANCEL}, or a deadline on {@link System#nanoTime}, which is
+ * <p>It starts during the checkout, and exits if its input ends before a {@link WatchedCommand}.
+ * After that it prints {@link #READY}, and reads lines: {@link #CANCEL}, or a deadline on {@link System#nanoTime}, which is
  * the same clock in every JVM of a Linux machine. The first deadline starts the command. The tree is killed at the latest
  * deadline or at the end of the input. Once the tree is gone, the watchdog prints a {@link CommandOutcome} and exits. Its
  * standard error carries the command's output.
@@ -23,9 +26,6 @@ import java.util.concurrent.TimeUnit;
 final class Watchdog {
     static final String READY = "ready";
     static final String CANCEL = "cancel";
-
-    /** Marks the command's variables, so that one such as {@code JAVA_TOOL_OPTIONS} does not affect the watchdog. */
-    static final String VARIABLE_PREFIX = "MERGEQ_COMMAND_";
 
     /** The time between SIGTERM and SIGKILL after a cancellation or a timeout. */
     static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(5);
@@ -53,28 +53,36 @@ final class Watchdog {
         this.sandboxed = sandboxed;
     }
 
-    /**
-     * Takes the marker's limit, the timeout in milliseconds, the working directory, the script to run, a file to create
-     * just before it runs, and the words of the sandbox's command prefix.
-     */
+    /** Takes the marker's limit and the timeout in milliseconds. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
-        List<String> sandboxPrefix = List.of(arguments).subList(5, arguments.length);
-        Watchdog watchdog = new Watchdog(ProcessMarker.of(Long.parseLong(arguments[0])), !sandboxPrefix.isEmpty());
-        List<String> words = new ArrayList<>(List.of("/bin/sh", "-c", START_SCRIPT, "sh"));
-        words.addAll(sandboxPrefix);
-        words.addAll(List.of("/bin/sh", "-c", ": >\"$1\" && exec bash --posix \"$0\"", arguments[3], arguments[4]));
-        ProcessBuilder command = new ProcessBuilder(words)
-                .directory(new File(arguments[2]))
-                .redirectError(ProcessBuilder.Redirect.INHERIT);
-        command.environment().clear();
-        System.getenv().forEach((name, value) -> {
-            if (name.startsWith(VARIABLE_PREFIX)) {
-                command.environment().put(name.substring(VARIABLE_PREFIX.length()), value);
-            }
-        });
+        // Initializes the JDK's process classes before the command arrives.
+        var unusedHandle = ProcessHandle.current();
+        WatchedCommand command;
+        try {
+            command = WatchedCommand.readFrom(new DataInputStream(System.in));
+        } catch (EOFException e) {
+            return;
+        }
+        Watchdog watchdog = new Watchdog(
+                ProcessMarker.of(Long.parseLong(arguments[0])),
+                !command.sandboxPrefix().isEmpty());
         System.out.println(READY);
-        System.out.println(watchdog.runCommand(command, Duration.ofMillis(Long.parseLong(arguments[1])))
-                .formatLine());
+        System.out.println(
+                watchdog.runCommand(createProcessBuilder(command), Duration.ofMillis(Long.parseLong(arguments[1])))
+                        .formatLine());
+    }
+
+    private static ProcessBuilder createProcessBuilder(WatchedCommand command) {
+        List<String> words = new ArrayList<>(List.of("/bin/sh", "-c", START_SCRIPT, "sh"));
+        words.addAll(command.sandboxPrefix());
+        words.addAll(List.of(
+                "/bin/sh", "-c", ": >\"$1\" && exec bash --posix \"$0\"", command.scriptFile(), command.startFile()));
+        ProcessBuilder builder = new ProcessBuilder(words)
+                .directory(new File(command.directory()))
+                .redirectError(ProcessBuilder.Redirect.INHERIT);
+        builder.environment().clear();
+        builder.environment().putAll(command.variables());
+        return builder;
     }
 
     private CommandOutcome runCommand(ProcessBuilder command, Duration timeout)

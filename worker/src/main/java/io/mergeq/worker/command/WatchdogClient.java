@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.mergeq.sandbox.SecretMask;
 import java.io.BufferedReader;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -52,37 +54,62 @@ final class WatchdogClient {
         this.timeout = timeout;
     }
 
-    /** Runs the script of {@code workspace}. When this method returns or throws, no process of the build is left. */
-    CommandOutcome runCommand(
-            Workspace workspace, Map<String, String> environment, BuildControl control, OutputStream log)
-            throws IOException, InterruptedException {
-        ProcessBuilder builder = new ProcessBuilder(createCommandLine(workspace));
+    /** Starts a watchdog for one command in {@code workspace}. The JVM's start can then overlap the checkout. */
+    Session startWatchdog(Workspace workspace) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(createCommandLine(workspace.getMarker()));
         builder.environment()
                 .keySet()
                 .removeIf(name -> !WATCHDOG_VARIABLE.matcher(name).matches());
-        for (Map<String, String> variables : List.of(workspace.getSandboxEnvironment(), environment)) {
-            variables.forEach((name, value) -> builder.environment().put(Watchdog.VARIABLE_PREFIX + name, value));
+        return new Session(workspace, builder.start());
+    }
+
+    /** One watchdog process. When {@link #close} returns, no process of the build is left. */
+    final class Session implements AutoCloseable {
+        private final Workspace workspace;
+        private final Process process;
+        private CompletableFuture<Void> output = CompletableFuture.allOf();
+        private boolean hasTreeEnded;
+        private boolean isClosed;
+
+        private Session(Workspace workspace, Process process) {
+            this.workspace = workspace;
+            this.process = process;
         }
-        Process process = builder.start();
-        CompletableFuture<Void> output =
-                CompletableFuture.runAsync(() -> copyOutput(process, workspace.getSecretMask(), log), threads);
-        boolean treeEnded = false;
-        try {
-            CommandOutcome outcome = superviseWatchdog(process, control, System::nanoTime);
-            treeEnded = !control.isAborted();
-            if (outcome.cause() == CommandOutcome.Cause.EXITED
-                    && outcome.exitStatus() != 0
-                    && Files.notExists(workspace.getStartFile())) {
-                throw new IOException("the sandbox did not start; the build's log has its error");
+
+        /** Runs the script of the workspace, and closes this session. */
+        CommandOutcome runCommand(Map<String, String> environment, BuildControl control, OutputStream log)
+                throws IOException, InterruptedException {
+            try {
+                WatchedCommand command = createCommand(workspace, environment);
+                output = CompletableFuture.runAsync(() -> copyOutput(process, workspace.getSecretMask(), log), threads);
+                // The message can exceed the pipe's capacity, and a watchdog that hangs must not block this thread.
+                threads.execute(() -> sendCommand(process, command));
+                CommandOutcome outcome = superviseWatchdog(process, control, System::nanoTime);
+                hasTreeEnded = !control.isAborted();
+                if (outcome.cause() == CommandOutcome.Cause.EXITED
+                        && outcome.exitStatus() != 0
+                        && Files.notExists(workspace.getStartFile())) {
+                    throw new IOException("the sandbox did not start; the build's log has its error");
+                }
+                return outcome;
+            } finally {
+                close();
             }
-            return outcome;
-        } finally {
-            new PrintStream(process.getOutputStream(), false, UTF_8).close();
-            if (!treeEnded) {
+        }
+
+        @Override
+        public void close() {
+            if (isClosed) {
+                return;
+            }
+            isClosed = true;
+            if (!hasTreeEnded) {
                 // The shell goes first, so that it cannot kill the next build with this marker.
                 process.toHandle().destroyForcibly();
                 workspace.getMarker().killProcesses();
             }
+            // This ends a watchdog that did not have its marker yet.
+            new PrintStream(process.getOutputStream(), false, UTF_8).close();
             output.completeOnTimeout(null, OUTPUT_TIMEOUT_MS, TimeUnit.MILLISECONDS)
                     .join();
             process.destroyForcibly();
@@ -105,9 +132,9 @@ final class WatchdogClient {
         while (!outcome.isDone()) {
             if (control.isAborted()) {
                 return CommandOutcome.of(CommandOutcome.Cause.LEASE_ENDED);
-            } else if (control.isStopRequested()) {
-                instructions.println(Watchdog.CANCEL);
-            } else if (!commandDeadline.hasPassed()) {
+            }
+            boolean isStopRequested = control.isStopRequested();
+            if (!isStopRequested && !commandDeadline.hasPassed()) {
                 remainingTime = RESPONSE_TIMEOUT;
             }
             if (remainingTime.isNegative()) {
@@ -116,6 +143,9 @@ final class WatchdogClient {
             }
             // Only a watchdog that already has its marker may start the command: a restarted worker then finds it.
             if (ready.isDone()) {
+                if (isStopRequested) {
+                    instructions.println(Watchdog.CANCEL);
+                }
                 instructions.println(control.getKillAtNs());
             }
             long pollStartNs = nanoClock.getAsLong();
@@ -131,19 +161,35 @@ final class WatchdogClient {
         }
     }
 
-    private List<String> createCommandLine(Workspace workspace) throws IOException {
-        String limit = Long.toString(workspace.getMarker().minLimit());
+    private List<String> createCommandLine(ProcessMarker marker) {
+        String limit = Long.toString(marker.minLimit());
         // In a session of its own, the watchdog is not stopped or killed together with the worker's process group.
         List<String> command = new ArrayList<>(List.of("setsid", "bash", "-c", LAUNCH_SCRIPT, limit));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JVM_OPTIONS);
         command.addAll(
                 List.of("-cp", getClassPath(), Watchdog.class.getName(), limit, Long.toString(timeout.toMillis())));
-        command.add(workspace.getCheckoutDirectory().toString());
-        command.add(workspace.getScriptFile().toString());
-        command.add(workspace.getStartFile().toString());
-        command.addAll(workspace.createSandboxPrefix());
         return command;
+    }
+
+    private static WatchedCommand createCommand(Workspace workspace, Map<String, String> environment)
+            throws IOException {
+        Map<String, String> variables = new HashMap<>(workspace.getSandboxEnvironment());
+        variables.putAll(environment);
+        return new WatchedCommand(
+                workspace.getCheckoutDirectory().toString(),
+                workspace.getScriptFile().toString(),
+                workspace.getStartFile().toString(),
+                workspace.createSandboxPrefix(),
+                variables);
+    }
+
+    private static void sendCommand(Process process, WatchedCommand command) {
+        try {
+            command.writeTo(new DataOutputStream(process.getOutputStream()));
+        } catch (IOException ignored) {
+            // The watchdog has exited, which superviseWatchdog reports.
+        }
     }
 
     private static String getClassPath() {

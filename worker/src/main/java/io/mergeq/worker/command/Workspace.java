@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
 import io.mergeq.config.shell.ShellScript;
-import io.mergeq.git.Mirror;
+import io.mergeq.core.model.BuildRequest;
 import io.mergeq.sandbox.CacheLayer;
 import io.mergeq.sandbox.CompilerCacheExchange;
 import io.mergeq.sandbox.FileTrees;
@@ -34,25 +34,35 @@ final class Workspace {
 
     private final Path directory;
     private final ProcessMarker marker;
-    private final Checkout checkout;
-    private final Sandbox sandbox;
+    private final CheckoutKey key;
     private final SlotCaches caches;
     private final int index;
+    private @Nullable WorkerRepository repository;
+    private @Nullable Checkout checkout;
     private @Nullable CacheLayer layer;
     private CompilerCacheExchange.@Nullable Storage compilerStorage;
     private List<String> targets = List.of();
     private boolean rerunsTests;
+    private boolean hasFiles = true;
     private Map<String, String> homeVariables = Map.of();
     private Map<String, String> checkVariables = Map.of();
     private CompletableFuture<?> task = CompletableFuture.allOf();
 
-    Workspace(Path directory, ProcessMarker marker, Mirror mirror, Sandbox sandbox, SlotCaches caches, int index) {
+    Workspace(Path directory, ProcessMarker marker, SlotCaches caches, CheckoutKey key, int index) {
         this.directory = directory;
         this.marker = marker;
         this.caches = caches;
+        this.key = key;
         this.index = index;
-        this.sandbox = sandbox;
-        this.checkout = new Checkout(getCheckoutDirectory(), directory.resolve("git"), mirror);
+    }
+
+    CheckoutKey getKey() {
+        return key;
+    }
+
+    /** Returns the number that distinguishes the workspaces of one key. */
+    int getIndex() {
+        return index;
     }
 
     ProcessMarker getMarker() {
@@ -73,10 +83,11 @@ final class Workspace {
     }
 
     List<String> createSandboxPrefix() throws IOException {
-        List<Path> readablePaths = new ArrayList<>(checkout.listObjectDirectories());
+        List<Path> readablePaths = new ArrayList<>(getCheckout().listObjectDirectories());
         // Bash reads its script incrementally, so a change could otherwise remove the remaining lines.
         readablePaths.add(getScriptFile());
-        List<Path> writablePaths = new ArrayList<>(List.of(getCheckoutDirectory(), getBuildDirectory()));
+        List<Path> writablePaths =
+                new ArrayList<>(List.of(getCheckoutDirectory(), getBuildDirectory(), getReportDirectory()));
         if (!homeVariables.isEmpty()) {
             writablePaths.add(getLinkedHomeDirectory());
         }
@@ -84,15 +95,15 @@ final class Workspace {
             readablePaths.addAll(compilerStorage.importDirectories());
             writablePaths.add(compilerStorage.exportDirectory());
         }
-        return sandbox.createCommandPrefix(readablePaths, writablePaths, Optional.of(getLayer()));
+        return getSandbox().createCommandPrefix(readablePaths, writablePaths, Optional.of(getLayer()));
     }
 
     SecretMask getSecretMask() {
-        return sandbox.getSecretMask();
+        return getSandbox().getSecretMask();
     }
 
     Map<String, String> getSandboxEnvironment() {
-        Map<String, String> variables = new HashMap<>(sandbox.getEnvironment());
+        Map<String, String> variables = new HashMap<>(getSandbox().getEnvironment());
         if (compilerStorage != null) {
             compilerStorage.addVariables(variables);
         }
@@ -107,12 +118,26 @@ final class Workspace {
         return getBuildDirectory().resolve("targets");
     }
 
+    Path getQuarantinedTestsFile() {
+        return getBuildDirectory().resolve("quarantined-tests");
+    }
+
     Path getFailedTargetsFile() {
         return getBuildDirectory().resolve("failed-targets");
     }
 
     Path getErrorLocationsFile() {
         return getBuildDirectory().resolve("error-locations");
+    }
+
+    /** Returns a directory that is a mount point in the sandbox, so that the command cannot replace it. */
+    Path getReportDirectory() {
+        return directory.resolve("test-reports");
+    }
+
+    /** Returns a path that the command cannot reach. */
+    Path getReportLink() {
+        return directory.resolve("report-link");
     }
 
     /**
@@ -151,20 +176,28 @@ final class Workspace {
         task.whenComplete((value, error) -> action.run());
     }
 
-    /** See {@link Checkout#startCleaning}. */
-    void startCleaning() {
+    /** Begins a build of {@code newRepository}, whose mirror is the same in every call. See {@link Checkout#startCleaning}. */
+    void startCleaning(WorkerRepository newRepository) throws IOException {
+        repository = newRepository;
+        // A later process finds the cache and the mirror through this directory.
+        Files.createDirectories(directory);
+        if (checkout == null) {
+            checkout = new Checkout(
+                    getCheckoutDirectory(), directory.resolve("git"), newRepository.mirror(), newRepository.primary());
+        }
         checkout.startCleaning();
     }
 
     /** Selects the cached files that the next build sees. It precedes {@link #prepareBuild}. */
     void prepareCache(BuildOrigins origins, boolean isMainlineCheck) throws IOException, InterruptedException {
+        hasFiles = true;
         layer = caches.startLayer(index, origins);
-        compilerStorage = sandbox.isolatesHome() ? caches.openCompilerStorage(index, origins) : null;
+        compilerStorage = getSandbox().isolatesHome() ? caches.openCompilerStorage(index, origins) : null;
         rerunsTests = isMainlineCheck;
         homeVariables = Map.of();
         if (rerunsTests) {
             TestResultCaches.addSettings(layer);
-            homeVariables = TestResultCaches.linkSharedHome(sandbox, getLinkedHomeDirectory());
+            homeVariables = TestResultCaches.linkSharedHome(getSandbox(), getLinkedHomeDirectory());
         }
     }
 
@@ -189,18 +222,39 @@ final class Workspace {
         }
     }
 
-    /** Removes what the previous build left, checks out the tip of {@code commits} and writes the input files. */
-    void prepareBuild(BuildCommits commits, String command, List<String> targets)
-            throws IOException, InterruptedException {
-        this.targets = targets;
-        checkout.resetToCommit(commits, rerunsTests);
-        if (rerunsTests) {
-            checkVariables = TestResultCaches.createVariables(sandbox.getEnvironment(), command, checkout);
+    /** Deletes the checkout and the cache, which the next build creates again. No build or step may be using them. */
+    void evictFiles() throws InterruptedException {
+        hasFiles = false;
+        try {
+            if (checkout != null) {
+                checkout.deleteFiles();
+            }
+            caches.evictCache(index);
+            FileTrees.deletePaths(directory);
+        } catch (IOException e) {
+            LoggerFactory.getLogger(Workspace.class).warn("Cannot evict the files of {}: {}", directory, e.toString());
         }
-        FileTrees.deletePaths(getBuildDirectory());
+    }
+
+    /** Returns false if no build has run since {@link #evictFiles}. */
+    boolean mayHaveFiles() {
+        return hasFiles;
+    }
+
+    /** Removes what the previous build left, checks out the tip of {@code commits} and writes the input files. */
+    void prepareBuild(BuildCommits commits, String command, BuildRequest request)
+            throws IOException, InterruptedException {
+        targets = request.targets();
+        getCheckout().resetToCommit(commits, request.source(), rerunsTests);
+        if (rerunsTests) {
+            checkVariables = TestResultCaches.createVariables(getSandbox().getEnvironment(), command, getCheckout());
+        }
+        FileTrees.deletePaths(getBuildDirectory(), getReportDirectory());
+        Files.createDirectories(getReportDirectory());
         Files.createDirectories(getBuildDirectory());
         Files.writeString(getScriptFile(), ShellScript.createJobScript(command));
         Files.write(getTargetsFile(), targets);
+        Files.write(getQuarantinedTestsFile(), request.quarantinedTests());
         Files.createFile(getFailedTargetsFile());
         Files.createFile(getErrorLocationsFile());
     }
@@ -244,6 +298,14 @@ final class Workspace {
                     .distinct()
                     .toList();
         }
+    }
+
+    private Checkout getCheckout() {
+        return Objects.requireNonNull(checkout);
+    }
+
+    private Sandbox getSandbox() {
+        return Objects.requireNonNull(repository).sandbox();
     }
 
     private CacheLayer getLayer() {

@@ -4,12 +4,12 @@ import io.mergeq.api.simulation.Defect;
 import io.mergeq.api.simulation.SimulatedFarm;
 import io.mergeq.api.simulation.SimulationEnvironment;
 import io.mergeq.api.simulation.SimulationSpec;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -44,11 +44,12 @@ public final class BuildModel {
         SimulationEnvironment environment = head.environment();
         boolean isCheck = request.kind() == BuildKind.MAINLINE_CHECK;
         SimulatedFarm farm = environment.farm();
-        String hashId = getHashId(request.head(), getSpec);
-        BuildDraws draws = BuildDraws.computeDraws(environment.seed(), hashId, request.ordinal());
+        List<SimulatedMember> members = SimulatedMember.listMembers(request, getSpec);
+        BuildDraws draws = members.get(members.size() - 1).draws();
         double durationS = isCheck && farm != null
                 ? farm.mainlineCheckS()
-                : head.durationS() * (1 + head.durationVariation() * (2 * draws.duration() - 1));
+                : SimulatedMember.computeDurationS(members, request.reusedTargets(), farm)
+                        * (1 + head.durationVariation() * (2 * draws.duration() - 1));
 
         BuildReport report = BuildReport.of(BuildResult.PASSED);
         List<Detection> detections = Stream.concat(
@@ -56,22 +57,46 @@ public final class BuildModel {
                         isCheck ? Stream.empty() : findActiveDefects(request, getSpec).stream())
                 .sorted(DETECTION_ORDER)
                 .toList();
-        if (!detections.isEmpty()) {
+        List<SimulatedMember> flakyMembers = isCheck
+                ? List.of()
+                : members.stream()
+                        .filter(member ->
+                                member.hasFlake() && !request.reusedTargets().contains(member.getFlakeTarget()))
+                        .toList();
+        List<SimulatedBuild.TimedFailure> failures = List.of();
+        if (farm != null && farm.testReports() && environment.maxFailedTargets() > 0 && !isCheck) {
+            SimulatedTests tests = new SimulatedTests(request.targets(), toDuration(durationS));
+            for (Detection detection : detections) {
+                if (detection.owner() == null) {
+                    tests.addIncident(detection.fraction(), detection.target());
+                } else {
+                    tests.addFailure(
+                            detection.fraction(),
+                            detection.target(),
+                            BuildDraws.computeDefectTest(getHashId(detection.owner(), getSpec), detection.target()));
+                }
+            }
+            flakyMembers.forEach(member -> tests.addFailure(
+                    member.getFlakeFraction(),
+                    member.getFlakeTarget(),
+                    member.draws().flakeTest()));
+            report = tests.createReport();
+            failures = tests.listFailures();
+            durationS *= tests.getEndFraction();
+        } else if (!detections.isEmpty()) {
             report = createFailure(
                     detections.stream().map(Detection::target).takeWhile(target -> !target.isEmpty()), environment);
             durationS *= detections.get(0).fraction();
-        } else if (!isCheck && draws.flake() < head.flakeProbability()) {
-            List<String> targets = environment.targetOrder().isEmpty() ? request.targets() : environment.targetOrder();
-            String drawnTarget = targets.get((int) (draws.flakeTarget() % targets.size()));
-            report = createFailure(Stream.of(Objects.requireNonNullElse(head.flakeTarget(), drawnTarget)), environment);
-            durationS *= head.minFlakeFraction() + (1 - head.minFlakeFraction()) * draws.flakeTime();
+        } else if (!flakyMembers.isEmpty()) {
+            report = createFailure(Stream.of(flakyMembers.get(0).getFlakeTarget()), environment);
+            durationS *= flakyMembers.get(0).getFlakeFraction();
         }
         if (report.result() == BuildResult.FAILED && !isCheck && farm != null && farm.hints() != null) {
             HintModel hints = new HintModel(
                     farm.hints(), environment.seed(), request.changes(), change -> getHashId(change, getSpec));
             report = report.withHints(computeHints(hints, request, detections.isEmpty() ? null : detections.get(0)));
         }
-        return new SimulatedBuild(report, toDuration(durationS), toDuration(environment.cancelDelayS()));
+        return new SimulatedBuild(report, toDuration(durationS), toDuration(environment.cancelDelayS()), failures);
     }
 
     /** {@code detection} is null for a flake. */
@@ -93,7 +118,7 @@ public final class BuildModel {
                         incident.detectFraction(), Objects.requireNonNullElse(incident.target(), ""), null, null));
     }
 
-    /** Returns the active defects on the head's targets. */
+    /** Returns the active defects on the build's targets. */
     private static List<Detection> findActiveDefects(
             BuildRequest request, Function<BuildRequest.TreeChange, SimulationSpec> getSpec) {
         List<Detection> defects = new ArrayList<>();
@@ -135,8 +160,7 @@ public final class BuildModel {
                         < defect.probability();
     }
 
-    private static String getHashId(
-            BuildRequest.TreeChange change, Function<BuildRequest.TreeChange, SimulationSpec> getSpec) {
+    static String getHashId(BuildRequest.TreeChange change, Function<BuildRequest.TreeChange, SimulationSpec> getSpec) {
         return Objects.requireNonNullElse(
                 getSpec.apply(change).environment().workloadId(), change.id().value());
     }

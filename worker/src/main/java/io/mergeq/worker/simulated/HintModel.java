@@ -1,8 +1,8 @@
 package io.mergeq.worker.simulated;
 
 import io.mergeq.api.simulation.SimulatedHints;
-import io.mergeq.core.ledger.BuildRequest.TreeChange;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildRequest.TreeChange;
+import io.mergeq.core.model.ChangeId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;

@@ -32,6 +32,16 @@ class BoundedLogTest {
     }
 
     @Test
+    void logWithoutAFileKeepsItsOutput(@TempDir Path directory) throws IOException {
+        try (BoundedLog log = new BoundedLog(directory.resolve("missing/log"), 4, 4)) {
+            log.write("0123456789".getBytes(UTF_8));
+
+            assertThat(log.readText(2)).isEqualTo("236789");
+            assertThat(log.readText(7)).isEqualTo("789");
+        }
+    }
+
+    @Test
     void logKeepsItsStartAndEndForAnySequenceOfWrites(@TempDir Path directory) throws IOException {
         Random random = new Random(1);
         for (int trial = 0; trial < 200; trial++) {

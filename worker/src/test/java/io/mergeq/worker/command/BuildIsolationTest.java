@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.SandboxConfig;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
@@ -64,6 +64,21 @@ class BuildIsolationTest {
             """)
     void unlandedChangeLeavesNothingForAnother(String firstScript, String secondScript) throws IOException {
         buildAndLand("echo text >~/landed");
+
+        runBuild(createChange(firstScript));
+        runBuild(createChange(secondScript));
+    }
+
+    /** The first two builds make {@code lib} older than the scan threshold, so that git must detect the modifications. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            chmod a-w lib/file                                                | test -w lib/file
+            cp -p lib/file copy; echo edit >lib/file; touch -r copy lib/file  | grep -x text lib/file
+            mkfifo lib/pipe                                                   | test ! -e lib/pipe
+            """)
+    void modificationInAnOldDirectoryDoesNotSurvive(String firstScript, String secondScript) throws IOException {
+        runBuild(createChange("sleep 2"));
+        runBuild(createChange("sleep 1"));
 
         runBuild(createChange(firstScript));
         runBuild(createChange(secondScript));

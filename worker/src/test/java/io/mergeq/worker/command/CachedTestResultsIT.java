@@ -6,10 +6,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.SandboxConfig;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
@@ -36,6 +36,11 @@ class CachedTestResultsIT {
                 return DefaultInfo(files = depset([output]))
             script = rule(run_script, attrs = {"script": attr.string(), "deps": attr.label_list()})
             """;
+
+    private static final Path RECIPE_DIRECTORY =
+            Path.of("../recipes").toAbsolutePath().normalize();
+    private static final String RECIPE_COMMAND =
+            "echo '*' >\"$MERGEQ_TARGETS_FILE\"\n'" + RECIPE_DIRECTORY + "/bazel/build.sh'";
 
     private final Path directory;
     private final Path service;
@@ -106,10 +111,9 @@ class CachedTestResultsIT {
                 script(name = 'broken', script = 'false')
                 script(name = 'unresolved', script = 'true', deps = [':missing.c', '//a:missing'])
                 """);
-        String mainline = remote.pushToMainline(
-                Map.of("a/BUILD", "", "build.sh", Files.readString(Path.of("../recipes/bazel/build.sh"))));
+        String mainline = remote.pushToMainline(Map.of("a/BUILD", ""));
 
-        try (ExecutorFixture fixture = createFixture(prefix + "echo '*' >\"$MERGEQ_TARGETS_FILE\"\n. ./build.sh")) {
+        try (ExecutorFixture fixture = createFixture(prefix + RECIPE_COMMAND)) {
             assertThat(runBuild(fixture, BuildKind.MAINLINE_CHECK, BuildResult.FAILED, mainline)
                             .failedTargets())
                     .containsExactly("//:broken", "//:failing", "//:unresolved");
@@ -119,12 +123,11 @@ class CachedTestResultsIT {
     @Test
     void bazelRecipeReportsTheErrorLocations() throws Exception {
         String prefix = createBazelWorkspace("script(name = 'broken', script = 'echo a/x.c:1:5: error >&2; false')");
-        String mainline =
-                remote.pushToMainline(Map.of("build.sh", Files.readString(Path.of("../recipes/bazel/build.sh"))));
+        String mainline = remote.resolveRevision(TestRemote.MAINLINE);
         GitChange cause = remote.createBranch("cause", Map.of("a/x.c", "text"));
         GitChange head = remote.createBranch("head", Map.of("a/y.c", "unrelated"));
 
-        try (ExecutorFixture fixture = createFixture(prefix + "echo '*' >\"$MERGEQ_TARGETS_FILE\"\n. ./build.sh")) {
+        try (ExecutorFixture fixture = createFixture(prefix + RECIPE_COMMAND)) {
             assertThat(runBuild(fixture, BuildKind.SPECULATIVE, BuildResult.FAILED, mainline, cause, head)
                             .hintedChanges())
                     .containsExactly(new ChangeId("cause"));
@@ -166,9 +169,14 @@ class CachedTestResultsIT {
                 "BUILD",
                 "load('rules.bzl', 'script', 'script_test')\n" + rules));
         String installation = findOutput("bazel --batch --output_base='" + directory + "/output' info install_base");
-        readablePaths.add(Path.of(installation));
-        return "bazel() { command bazel --install_base='%s' --output_user_root=\"$HOME/bazel\" \"$@\"; }\n"
-                .formatted(installation);
+        Path wrapper = Files.createDirectory(directory.resolve("bin")).resolve("bazel");
+        Files.writeString(
+                wrapper,
+                "#!/bin/sh\nexec '%s' --install_base='%s' --output_user_root=\"$HOME/bazel\" \"$@\"\n"
+                        .formatted(findOutput("command -v bazel"), installation));
+        assertThat(wrapper.toFile().setExecutable(true)).isTrue();
+        readablePaths.addAll(List.of(Path.of(installation), wrapper.getParent(), RECIPE_DIRECTORY));
+        return "PATH='" + wrapper.getParent() + "':$PATH\n";
     }
 
     /** For a program that CI does not install. */

@@ -2,6 +2,7 @@ package io.mergeq.worker.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.hash.Hashing;
@@ -9,18 +10,23 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.SandboxConfig;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Payload;
 import io.mergeq.git.CloneRefs;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.SquashedMessage;
+import io.mergeq.git.SubmoduleMirrors;
 import io.mergeq.git.testing.GitHttpServer;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
+import io.mergeq.protocol.session.SubmoduleProto.FindCommitResponse;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -147,6 +153,34 @@ class CheckoutContentTest {
     }
 
     @Test
+    void buildsThePayloadOfARelease05LeaderAndRefusesThatOfAnEarlierOne() throws IOException {
+        GitChange change = remote.createBranch("a", Map.of("a", "1"));
+        var message = change.toProto();
+        try (ExecutorFixture fixture = createFixture("test -f a")) {
+            assertThat(buildMessage(fixture, message.build().toByteArray()).result())
+                    .isEqualTo(BuildResult.PASSED);
+
+            message.addSquashedBasesBuilder().setCommit(change.commit());
+            BuildReport report = buildMessage(fixture, message.build().toByteArray());
+            assertThat(report.result()).isEqualTo(BuildResult.CANCELLED);
+            assertThat(report.message()).contains("the leader runs release 0.4 or earlier");
+        }
+    }
+
+    @Test
+    void reportsATimeoutIfHeadModifiesOtherPathsThanAtSubmission() throws IOException {
+        GitChange change = remote.createBranch("a", Map.of("a", "1", "b", "2"))
+                .withSubmission(ModifiedPaths.computeDigest(List.of("a")), "", "");
+        BuildConfig config = new BuildConfig(remote.getUrl(), "sleep 600", Duration.ofSeconds(1));
+        try (ExecutorFixture fixture = new ExecutorFixture(directory.resolve("worker"), config, Duration.ZERO)) {
+            assertThat(fixture.startBuild(remote.resolveRevision("main"), change)
+                            .awaitReport()
+                            .isTimeout())
+                    .isTrue();
+        }
+    }
+
+    @Test
     void hasSubmoduleAtRecordedCommit() throws IOException {
         TestRemote library = new TestRemote(directory.resolve("library"));
         remote.pushToMainline(Map.of(".gitmodules", LOCAL_SETTINGS));
@@ -158,6 +192,26 @@ class CheckoutContentTest {
             assertThat(runBuild(fixture, second)).endsWith("module\nsecond\n3\nmergeq: passed\n");
             assertThat(runBuild(fixture, createSubmoduleChange("1".repeat(40))))
                     .contains("mergeq: failed", "does not have commit");
+        }
+    }
+
+    @Test
+    void submoduleCommitThatOnlyTheWorkersMirrorLacksDoesNotCountAgainstTheChange() throws IOException {
+        new TestRemote(directory.resolve("library"));
+        String commit = new TestRemote(directory.resolve("primary/library")).pushToMainline(Map.of("file", "new\n"));
+        remote.pushToMainline(Map.of(".gitmodules", LOCAL_SETTINGS));
+        try (ExecutorFixture fixture = createFixture("true")) {
+            fixture.setPrimary((urls, id) -> FindCommitResponse.newBuilder()
+                    .setIsPresent(assertDoesNotThrow(() -> SubmoduleMirrors.hasRemoteCommit(
+                            directory.resolve("primary/remote.git").toString(),
+                            urls,
+                            id,
+                            directory.resolve("scratch"))))
+                    .build());
+
+            assertThat(runBuild(fixture, createSubmoduleChange(commit))).contains("mergeq: cancelled", "lacks commit");
+            assertThat(fixture.listProblems()).hasSize(1);
+            assertThat(runBuild(fixture, createSubmoduleChange("1".repeat(40)))).contains("mergeq: failed");
         }
     }
 
@@ -342,6 +396,29 @@ class CheckoutContentTest {
                             remote.createBranch("a", Map.of("script", "assumed\n")),
                             remote.createBranch("b", Map.of("b", "1"))))
                     .endsWith("\nassumed\nb\nmergeq: passed\n");
+        }
+    }
+
+    @Test
+    void commandGetsTheQuarantinedTests() throws IOException {
+        try (ExecutorFixture fixture = createFixture("cat \"$MERGEQ_QUARANTINED_TESTS_FILE\"")) {
+            assertThat(runBuild(fixture, remote.createBranch("a", Map.of("a", "1"))))
+                    .endsWith("\nCart#adds an item\n目标#b\nmergeq: passed\n");
+        }
+    }
+
+    @Test
+    void groupHasAllMembersAndItsMainlineCommitHasNone() throws IOException {
+        try (ExecutorFixture fixture = createFixture(
+                "echo \"$MERGEQ_CHANGE_IDS/$MERGEQ_CHANGE_ID\"; cat a; git diff --name-only \"$MERGEQ_MAINLINE_COMMIT\"")) {
+            fixture.setGroupMembers("b", "c");
+            assertThat(runBuild(
+                            fixture,
+                            remote.createBranch("a", Map.of("a", "assumed\n")),
+                            remote.createBranch("b", Map.of("b", "1")),
+                            remote.createBranch("c", Map.of("c", "1"))))
+                    .contains("it tests a group: b, c")
+                    .endsWith("\nb c/c\nassumed\nb\nc\nmergeq: passed\n");
         }
     }
 
@@ -540,6 +617,12 @@ class CheckoutContentTest {
         Files.createDirectories(remote.getCloneDirectory().resolve("a/lib"));
         remote.getCloneGit().runCommand("update-index", "--add", "--cacheinfo", "160000," + commit + ",a/lib");
         return new GitChange("module", remote.commitAndPush("module-" + commit, "Add a submodule"), List.of(base));
+    }
+
+    private BuildReport buildMessage(ExecutorFixture fixture, byte[] message) throws IOException {
+        var change = new BuildRequest.TreeChange(new ChangeId("a"), new Payload("git/1", "", message, List.of()));
+        return fixture.startTree(null, BuildKind.SPECULATIVE, remote.resolveRevision("main"), List.of(change))
+                .awaitReport();
     }
 
     private String runBuild(ExecutorFixture fixture, GitChange... changes) throws IOException {

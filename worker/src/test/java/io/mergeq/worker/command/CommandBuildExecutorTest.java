@@ -5,15 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.SandboxConfig;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.MergeFailure;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.MergeFailure;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
+import io.mergeq.protocol.session.WorkerProblem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -241,15 +242,53 @@ class CommandBuildExecutorTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"git upload-pack", "env -u GIT_PROTOCOL git upload-pack"})
-    void buildOfACommitThatTheRemoteLacksIsLost(String uploadCommand) throws IOException {
-        BuildConfig config = new BuildConfig(remote.getUrl(), "true", ExecutorFixture.LONG_DURATION);
+    void commitThatALaggingMirrorLacksIsAProblemOfTheWorker(String uploadCommand) throws IOException {
+        Path laggingMirror = directory.resolve("lagging.git");
+        new Git(directory).runCommand("clone", "--mirror", "--no-local", remote.getUrl(), laggingMirror.toString());
+        BuildConfig config = new BuildConfig(laggingMirror.toString(), "true", ExecutorFixture.LONG_DURATION);
         try (ExecutorFixture fixture = new ExecutorFixture(directory.resolve("worker"), config, Duration.ZERO)) {
             new Git(directory.resolve("worker/mirror.git"))
                     .runCommand("config", "remote.mergeq.uploadPack", uploadCommand);
-            GitChange change = new GitChange("missing", "1".repeat(40), List.of(mainline));
+            GitChange change = remote.createBranch("valid", Map.of("a", "1\n"));
 
             assertThat(fixture.startBuild(mainline, change).awaitReport().result())
-                    .isEqualTo(BuildResult.LOST);
+                    .isEqualTo(BuildResult.CANCELLED);
+            assertThat(fixture.startBuild(mainline).awaitReport().result()).isEqualTo(BuildResult.PASSED);
+            assertThat(fixture.listProblems()).singleElement().satisfies(problem -> {
+                assertThat(problem.kind()).isEqualTo(WorkerProblem.Kind.CANNOT_FETCH);
+                assertThat(problem.message()).contains("check its replication", change.commit());
+            });
+
+            new Git(laggingMirror).runCommand("fetch");
+            assertThat(fixture.startBuild(mainline, change).awaitReport().result())
+                    .isEqualTo(BuildResult.PASSED);
+            assertThat(fixture.listProblems()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void failureStatesWhetherTheSameMachinePassesTheRequestedCheck(boolean isMachineWorking) throws IOException {
+        GitChange change = remote.createBranch("defect", Map.of("defect", "1\n"));
+        try (ExecutorFixture fixture = createFixture(isMachineWorking
+                + "; test ! -e defect; test -z \"$MERGEQ_CHANGE_ID\"; grep -qx checked \"$MERGEQ_TARGETS_FILE\"")) {
+            fixture.setCheckTargets("checked");
+            BuildReport report = fixture.startBuild(mainline, change).awaitReport();
+
+            assertThat(report.result()).isEqualTo(BuildResult.FAILED);
+            assertThat(report.hasPassedCheck()).isEqualTo(isMachineWorking);
+        }
+    }
+
+    @Test
+    void lossOnAMachineThatFailsTheRequestedCheckDoesNotCount() throws IOException {
+        try (ExecutorFixture fixture = createFixture("exit 75")) {
+            fixture.setCheckTargets("checked");
+
+            assertThat(fixture.startBuild(mainline, remote.createBranch("valid", Map.of("a", "1")))
+                            .awaitReport()
+                            .result())
+                    .isEqualTo(BuildResult.CANCELLED);
         }
     }
 

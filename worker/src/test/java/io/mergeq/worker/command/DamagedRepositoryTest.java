@@ -3,7 +3,7 @@ package io.mergeq.worker.command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.config.BuildConfig;
-import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.model.BuildResult;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.testing.MirrorDamage;

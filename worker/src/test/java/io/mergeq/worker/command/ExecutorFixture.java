@@ -3,16 +3,19 @@ package io.mergeq.worker.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.api.BuildTests;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.SandboxConfig;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.RequiredJob;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildSource;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.RequiredJob;
 import io.mergeq.git.GitChange;
 import io.mergeq.loop.ThreadEventLoop;
+import io.mergeq.protocol.session.WorkerProblem;
 import io.mergeq.worker.BuildExecutor;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,8 +38,13 @@ final class ExecutorFixture implements AutoCloseable {
 
     private final ThreadEventLoop loop = new ThreadEventLoop("test-worker");
     private final Map<BuildId, String> logs = new ConcurrentHashMap<>();
+    private final Map<BuildId, BuildTests> storedTests = new ConcurrentHashMap<>();
     private final CommandBuildExecutor executor;
+    private volatile PrimaryRepository primary = PrimaryRepository.NONE;
     private long nextBuildId = 1;
+    private BuildSource source = BuildSource.DEFAULT;
+    private List<BuildRequest.Member> groupMembers = List.of();
+    private List<String> checkTargets = List.of();
 
     record StartedBuild(BuildId id, BuildExecutor.RunningBuild control, CompletableFuture<BuildReport> report) {
         BuildReport awaitReport() {
@@ -45,11 +53,26 @@ final class ExecutorFixture implements AutoCloseable {
     }
 
     ExecutorFixture(Path dataDirectory, BuildConfig config, Duration fetchRetryTimeout) throws IOException {
-        BuildLogSink sink = (build, result, content) -> {
+        this(dataDirectory, config, fetchRetryTimeout, new DiskProbe());
+    }
+
+    ExecutorFixture(Path dataDirectory, BuildConfig config, Duration fetchRetryTimeout, DiskProbe diskProbe)
+            throws IOException {
+        BuildLogSink sink = (build, result, content, tests) -> {
+            storedTests.put(build, tests);
             logs.put(build, new String(content, UTF_8));
             return CompletableFuture.completedFuture(null);
         };
-        executor = new CommandBuildExecutor(loop, config, dataDirectory, 2, sink, fetchRetryTimeout);
+        executor = new CommandBuildExecutor(
+                loop,
+                config,
+                dataDirectory,
+                2,
+                sink,
+                repository -> (urls, commit) -> primary.findSubmoduleCommit(urls, commit),
+                /* checksAccount= */ false,
+                fetchRetryTimeout,
+                diskProbe);
     }
 
     /**
@@ -83,15 +106,61 @@ final class ExecutorFixture implements AutoCloseable {
     }
 
     StartedBuild startJob(@Nullable RequiredJob job, BuildKind kind, String mainlineCommit, GitChange... changes) {
-        BuildId id = new BuildId(nextBuildId++);
         List<BuildRequest.TreeChange> tree = Stream.of(changes)
                 .map(change -> new BuildRequest.TreeChange(new ChangeId(change.branch()), change.toPayload()))
                 .toList();
+        return startTree(job, kind, mainlineCommit, tree);
+    }
+
+    StartedBuild startTree(
+            @Nullable RequiredJob job, BuildKind kind, String mainlineCommit, List<BuildRequest.TreeChange> tree) {
+        BuildId id = new BuildId(nextBuildId++);
         BuildRequest request = new BuildRequest(
-                id, kind, 0, List.of("//a:b", "//目标 c"), tree, Set.of(), mainlineCommit, List.of(), 0, job);
+                id,
+                kind,
+                0,
+                List.of("//a:b", "//目标 c"),
+                tree,
+                Set.of(),
+                mainlineCommit,
+                List.of(),
+                0,
+                job,
+                checkTargets,
+                groupMembers,
+                source,
+                List.of(),
+                List.of("Cart#adds an item", "目标#b"));
         CompletableFuture<BuildReport> report = new CompletableFuture<>();
         return new StartedBuild(
                 id, executor.startBuild(request, loop.getNowMs() + LONG_DURATION.toMillis(), report::complete), report);
+    }
+
+    /** Sets the source of the builds that start from now on. */
+    void setSource(BuildSource newSource) {
+        source = newSource;
+    }
+
+    List<String> listUnreachableRepositories() {
+        return executor.listUnreachableRepositories();
+    }
+
+    void setPrimary(PrimaryRepository newPrimary) {
+        primary = newPrimary;
+    }
+
+    void setGroupMembers(String... ids) {
+        groupMembers = Stream.of(ids)
+                .map(id -> new BuildRequest.Member(new ChangeId(id), 0, List.of("//a:b")))
+                .toList();
+    }
+
+    void setCheckTargets(String... targets) {
+        checkTargets = List.of(targets);
+    }
+
+    List<WorkerProblem> listProblems() {
+        return executor.listProblems();
     }
 
     void setRemainingLease(StartedBuild build, Duration remaining) {
@@ -101,6 +170,11 @@ final class ExecutorFixture implements AutoCloseable {
     String getLog(StartedBuild build) {
         build.awaitReport();
         return Objects.requireNonNull(logs.get(build.id()));
+    }
+
+    BuildTests getStoredTests(StartedBuild build) {
+        build.awaitReport();
+        return Objects.requireNonNull(storedTests.get(build.id()));
     }
 
     static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {

@@ -3,9 +3,10 @@ package io.mergeq.worker.command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.config.BuildConfig;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.RequiredJob;
+import io.mergeq.config.SandboxConfig;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.RequiredJob;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.landing.JobFile;
 import io.mergeq.git.testing.RequiresSandbox;
@@ -15,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +55,38 @@ class JobRepairTest {
                             .awaitReport()
                             .result())
                     .isEqualTo(expectedResult);
+
+            fixture.setGroupMembers("fix");
+            assertThat(fixture.startJob(job, BuildKind.PROBE, remote.resolveRevision("main"), change)
+                            .awaitReport()
+                            .result())
+                    .as("an overloaded queue first tests the change in a probe")
+                    .isEqualTo(expectedResult);
+        }
+    }
+
+    @Test
+    void workerWithoutACommandRunsOnlyJobs(@TempDir Path directory) throws IOException {
+        TestRemote remote = new TestRemote(directory);
+        GitChange change = remote.createBranch("change", Map.of("file", "new"));
+        BuildConfig config = new BuildConfig(
+                remote.getUrl(),
+                Optional.empty(),
+                ExecutorFixture.LONG_DURATION,
+                SandboxConfig.DEFAULT,
+                Optional.empty());
+        RequiredJob job = new RequiredJob("test", "true", List.of(), List.of());
+
+        try (ExecutorFixture fixture = new ExecutorFixture(directory.resolve("worker"), config, Duration.ZERO)) {
+            String tip = remote.resolveRevision("main");
+            assertThat(fixture.startJob(job, BuildKind.SPECULATIVE, tip, change)
+                            .awaitReport()
+                            .result())
+                    .isEqualTo(BuildResult.PASSED);
+            assertThat(fixture.startJob(null, BuildKind.SPECULATIVE, tip, change)
+                            .awaitReport()
+                            .result())
+                    .isEqualTo(BuildResult.LOST);
         }
     }
 

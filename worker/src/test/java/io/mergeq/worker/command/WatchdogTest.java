@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.SandboxConfig;
-import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.model.BuildResult;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;

@@ -9,12 +9,14 @@ import io.mergeq.api.simulation.SimulatedFarm;
 import io.mergeq.api.simulation.SimulatedHints;
 import io.mergeq.api.simulation.SimulationEnvironment;
 import io.mergeq.api.simulation.SimulationSpec;
-import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildRequest;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildRequest;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.TestResults;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -116,7 +118,7 @@ class BuildModelTest {
             long expectedDurationMs) {
         long originMs = 1_800_000_000_000L;
         SimulatedFarm farm = new SimulatedFarm(
-                1_110, 0, List.of(new Incident(10, 30, "t1", 0.5), new Incident(20, 30, null, 0.5)), null);
+                1_110, 0, List.of(new Incident(10, 30, "t1", 0.5), new Incident(20, 30, null, 0.5)), null, null, false);
         SimulationSpec spec = SimulationSpec.of(100, 1, List.of(Defect.of("t1")))
                 .withEnvironment(new SimulationEnvironment(0, null, 0, 1, List.of(), farm))
                 .withSpeedup(10)
@@ -199,6 +201,89 @@ class BuildModelTest {
                 .hasSize(expectedCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({",200", "0.5,250", "0,300"})
+    void groupTakesTheFixedShareOfItsLongestMemberPlusTheWorkOfItsTargets(Double fixedCostShare, long expectedS) {
+        SimulationEnvironment environment = new SimulationEnvironment(
+                0, null, 0, 1, List.of(), new SimulatedFarm(1_110, 0, List.of(), null, fixedCostShare, false));
+        SimulationSpec spec = SimulationSpec.of(200, 0, List.of()).withEnvironment(environment);
+
+        assertThat(computeGroup(0, spec, spec).duration()).hasSeconds(expectedS);
+    }
+
+    @Test
+    void memberOfAGroupFlakesByItsOwnOrdinalOnItsOwnTargets() {
+        SimulationSpec flaky = SimulationSpec.of(100, 0.5, List.of());
+        List<BuildReport> reports = IntStream.range(0, 40)
+                .mapToObj(ordinal -> computeGroup(ordinal, flaky, PASSING).report())
+                .toList();
+
+        assertThat(reports)
+                .map(BuildReport::result)
+                .isEqualTo(IntStream.range(0, 40)
+                        .mapToObj(ordinal ->
+                                computeBuild(ordinal, Set.of(), flaky).report().result())
+                        .toList());
+        assertThat(reports).flatMap(BuildReport::failedTargets).containsOnly("t1", "t2");
+    }
+
+    @Test
+    void buildWithTestReportsContinuesAndReportsEachFailure() {
+        SimulationSpec dependency = SimulationSpec.of(100, 0, List.of(new Defect("t2", null, null, 0.5)));
+        SimulationSpec head =
+                withTestReports(SimulationSpec.of(100, 0, List.of(new Defect("t2", null, null, 0.2))), List.of());
+
+        SimulatedBuild build = computeBuild(0, Set.of(), dependency, head);
+
+        // The indexes are the first four bytes of SHA-256 of "c1:t2" and "c0:t2", modulo 20.
+        FailedTest first = new FailedTest("t2", "t2#test0", "");
+        FailedTest second = new FailedTest("t2", "t2#test15", "");
+        assertThat(build.failures())
+                .containsExactly(
+                        new SimulatedBuild.TimedFailure(Duration.ofSeconds(20), first),
+                        new SimulatedBuild.TimedFailure(Duration.ofSeconds(50), second));
+        assertThat(build.duration()).hasSeconds(100);
+        assertThat(build.report().failedTargets()).containsExactly("t2");
+        assertThat(build.report().testResults())
+                .isEqualTo(new TestResults(List.of(first, second), List.of("t1", "t3"), true, true));
+    }
+
+    @Test
+    void flakeFailsOneOfTheFirstTwoTests() {
+        SimulationSpec head = withTestReports(SimulationSpec.of(100, 1, List.of()), List.of());
+
+        assertThat(IntStream.range(0, 40).mapToObj(ordinal -> computeBuild(ordinal, Set.of(), head)))
+                .flatMap(build -> build.report().testResults().failedTests())
+                .map(test -> test.name().substring(test.target().length()))
+                .containsOnly("#test0", "#test1");
+    }
+
+    @Test
+    void outageEndsABuildWithTestReportsAndPassesNoTarget() {
+        SimulationSpec head =
+                withTestReports(PASSING, List.of(new Incident(0, 9, "t1", 0.1), new Incident(0, 9, null, 0.3)));
+
+        SimulatedBuild build = computeBuild(0, Set.of(), head);
+
+        assertThat(build.duration()).hasSeconds(30);
+        assertThat(build.report().testResults())
+                .isEqualTo(new TestResults(List.of(new FailedTest("t1", "", "")), List.of(), true, false));
+    }
+
+    private static SimulationSpec withTestReports(SimulationSpec spec, List<Incident> incidents) {
+        return spec.withEnvironment(new SimulationEnvironment(
+                0, null, 0, 1, List.of(), new SimulatedFarm(1_110, 0, incidents, null, null, true)));
+    }
+
+    /** Builds c0 on t1 and t2 together with c1 on t2 and t3. */
+    private static SimulatedBuild computeGroup(int firstOrdinal, SimulationSpec first, SimulationSpec second) {
+        BuildRequest request = createRequest(0, Set.of(), first, second)
+                .withGroupMembers(List.of(
+                        new BuildRequest.Member(new ChangeId("c0"), firstOrdinal, List.of("t1", "t2")),
+                        new BuildRequest.Member(new ChangeId("c1"), 0, List.of("t2", "t3"))));
+        return BuildModel.computeBuild(request, change -> SimulationPayloads.fromPayload(change.payload()));
+    }
+
     private static SimulationEnvironment createHintEnvironment(long seed, double rate, double errorRate) {
         return new SimulationEnvironment(
                 seed,
@@ -206,7 +291,7 @@ class BuildModelTest {
                 0,
                 1,
                 List.of(),
-                new SimulatedFarm(1_110, 0, List.of(), new SimulatedHints(rate, errorRate)));
+                new SimulatedFarm(1_110, 0, List.of(), new SimulatedHints(rate, errorRate), null, false));
     }
 
     private static void assertDurationRange(SimulationSpec head, long minimumS, long maximumS) {
@@ -220,13 +305,16 @@ class BuildModelTest {
 
     /** Builds targets t1 to t3 on a tree of the changes c0, c1 and so on, the last of which is the head. */
     private static SimulatedBuild computeBuild(int ordinal, Set<ChangeId> landed, SimulationSpec... specs) {
+        return BuildModel.computeBuild(
+                createRequest(ordinal, landed, specs), change -> SimulationPayloads.fromPayload(change.payload()));
+    }
+
+    private static BuildRequest createRequest(int ordinal, Set<ChangeId> landed, SimulationSpec... specs) {
         List<BuildRequest.TreeChange> tree = IntStream.range(0, specs.length)
                 .mapToObj(index -> new BuildRequest.TreeChange(
                         new ChangeId("c" + index), SimulationPayloads.toPayload(specs[index])))
                 .toList();
-        return BuildModel.computeBuild(
-                new BuildRequest(
-                        new BuildId(1), BuildKind.SPECULATIVE, ordinal, List.of("t1", "t2", "t3"), tree, landed),
-                change -> SimulationPayloads.fromPayload(change.payload()));
+        return new BuildRequest(
+                new BuildId(1), BuildKind.SPECULATIVE, ordinal, List.of("t1", "t2", "t3"), tree, landed);
     }
 }

@@ -88,7 +88,10 @@ final class ApiDescription {
 
     int getSuccessStatus(Operation operation) {
         JsonNode responses = document.at(operation.pointer() + "/responses");
-        return responses.has("200") ? 200 : responses.has("201") ? 201 : 204;
+        return Stream.of(200, 201, 202)
+                .filter(status -> responses.has(status.toString()))
+                .findFirst()
+                .orElse(204);
     }
 
     List<String> validateResponse(Operation operation, JsonNode body) {

@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -38,7 +39,10 @@ final class GitHubRoutes {
     private static final long MAX_JWT_LIFETIME_S = 600;
     private static final String SECONDARY_LIMIT_MESSAGE = "exceeded a secondary rate limit";
 
-    private final RepositoryModel model;
+    /** Also holds the settings of the App and its installation. */
+    private final RepositoryModel firstModel;
+
+    private final Map<String, RepositoryModel> furtherModelsByName = new ConcurrentHashMap<>();
     private final ApiDescription description;
     private final GraphQlEndpoint graphQl;
     private final PublicKey appKey;
@@ -53,11 +57,19 @@ final class GitHubRoutes {
             GraphQlEndpoint graphQl,
             PublicKey appKey,
             Consumer<String> violationSink) {
-        this.model = model;
+        this.firstModel = model;
         this.description = description;
         this.graphQl = graphQl;
         this.appKey = appKey;
         this.violationSink = violationSink;
+    }
+
+    void addRepository(String name, RepositoryModel model) {
+        furtherModelsByName.put(name, model);
+    }
+
+    JsonNode getWebhookSettings() {
+        return firstModel.webhookSettings;
     }
 
     RateLimits getLimits() {
@@ -78,7 +90,7 @@ final class GitHubRoutes {
             routes.addHttpHandler(method, REST_PREFIX + "/*", this::serveRest);
         }
         routes.post("/api/graphql", this::serveGraphQl);
-        String gitPrefix = "/" + TestHost.REPOSITORY + ".git/";
+        String gitPrefix = "/wutong/{repository}/";
         routes.get(gitPrefix + "info/refs", this::advertiseRefs);
         routes.post(
                 gitPrefix + "git-upload-pack",
@@ -96,7 +108,11 @@ final class GitHubRoutes {
         ApiDescription.Operation operation = description
                 .findOperation(context.req().getMethod(), path)
                 .orElseThrow(() -> new IllegalArgumentException("undocumented operation"));
-        String currentName = readSetting(settings -> settings.repositoryName);
+        JsonNode body = Json.MAPPER.readTree(context.bodyAsBytes());
+        RepositoryModel model = selectModel(operation
+                .pathParameters()
+                .getOrDefault("repo", body.at("/repositories/0").asText()));
+        String currentName = readSetting(model, settings -> settings.repositoryName);
         String name = operation.pathParameters().getOrDefault("repo", currentName);
         if (!name.equals(currentName)) {
             context.status(context.method().equals(HandlerType.GET) ? 301 : 307)
@@ -111,21 +127,23 @@ final class GitHubRoutes {
         } else if (!isAdministrator) {
             requireAuthentication(context, getCredential(context).equals(installationToken));
             int writeCount = context.method().equals(HandlerType.GET) ? 0 : 1;
-            if (writeCount > 0 && readSetting(settings -> settings.limitsWrites)) {
+            if (writeCount > 0 && readSetting(model, settings -> settings.limitsWrites)) {
                 throw new HttpResponseException(403, SECONDARY_LIMIT_MESSAGE);
+            }
+            synchronized (model) {
+                model.settings.restRequestCount++;
             }
             chargeCost(context, Limit.REST_REQUESTS_PER_HOUR, 1);
             chargeCost(context, Limit.REST_POINTS_PER_MINUTE, 1 + 4 * writeCount);
             chargeCost(context, Limit.WRITES_PER_MINUTE, writeCount);
             chargeCost(context, Limit.CONTENT_WRITES_PER_HOUR, operation.id().startsWith("checks/") ? 0 : writeCount);
         }
-        JsonNode body = Json.MAPPER.readTree(context.bodyAsBytes());
         requireNoProblems(
                 description.validateRequest(operation, context.queryParamMap().keySet(), body));
         JsonNode response;
         synchronized (model) {
-            response = Json.MAPPER.valueToTree(
-                    new RestOperations(model, installationToken, isAdministrator).executeOperation(operation, body));
+            response = Json.MAPPER.valueToTree(new RestOperations(model, installationToken, isAdministrator)
+                    .executeOperation(operation, context.queryParamMap(), body));
         }
         if (description.getSuccessStatus(operation) == 204) {
             context.status(204);
@@ -152,19 +170,26 @@ final class GitHubRoutes {
         requireAuthentication(context, getCredential(context).equals(installationToken));
         chargeCost(context, Limit.GRAPHQL_QUERIES_PER_MINUTE, 1);
         JsonNode request = Json.MAPPER.readTree(context.bodyAsBytes());
+        RepositoryModel model = selectModel(request.at("/variables/name").asText());
         synchronized (model) {
             model.settings.queryCount++;
         }
-        if (readSetting(settings -> settings.limitsQueries)) {
+        if (readSetting(model, settings -> settings.limitsQueries)) {
             context.result(Json.MAPPER.writeValueAsBytes(
                     Map.of("errors", List.of(Map.of("message", SECONDARY_LIMIT_MESSAGE)))));
             return;
         }
-        if (Pattern.compile("pullRequest\\(number")
+        if (readSetting(model, settings -> settings.lacksRunAttempt)
+                && request.path("query").asText().contains("runAttempt")) {
+            context.result(Json.MAPPER.writeValueAsBytes(Map.of(
+                    "errors", List.of(Map.of("message", "Field 'runAttempt' doesn't exist on type 'WorkflowRun'")))));
+            return;
+        }
+        if (Pattern.compile("pullRequest\\(number|object\\(oid")
                         .matcher(request.path("query").asText())
                         .results()
                         .count()
-                > readSetting(settings -> settings.maxBatchSize)) {
+                > readSetting(model, settings -> settings.maxBatchSize)) {
             throw new HttpResponseException(502, "the query timed out");
         }
         GraphQlEndpoint.Response response;
@@ -187,10 +212,22 @@ final class GitHubRoutes {
         context.contentType("application/json").result(Json.MAPPER.writeValueAsBytes(body));
     }
 
-    private <T> T readSetting(Function<ServerSettings, T> reader) {
+    private static <T> T readSetting(RepositoryModel model, Function<ServerSettings, T> reader) {
         synchronized (model) {
             return reader.apply(model.settings);
         }
+    }
+
+    private RepositoryModel selectModel(String name) {
+        return furtherModelsByName.getOrDefault(name, firstModel);
+    }
+
+    private RepositoryModel selectGitModel(Context context) {
+        return selectModel(getGitRepositoryName(context));
+    }
+
+    private static String getGitRepositoryName(Context context) {
+        return context.pathParam("repository").replaceFirst("\\.git$", "");
     }
 
     /** Begins a fetch or a push, as gitprotocol-http(5) describes. */
@@ -199,7 +236,7 @@ final class GitHubRoutes {
         if (service.equals("receive-pack")) {
             requireGitAuthentication(context);
         } else {
-            chargeCost(context, Limit.GIT_READS_PER_SECOND, 1);
+            chargeGitRequest(context, Limit.GIT_READS_PER_SECOND);
         }
         String header = "# service=git-" + service + "\n";
         byte[] prefix = "%04x%s0000".formatted(header.length() + 4, header).getBytes(UTF_8);
@@ -208,23 +245,30 @@ final class GitHubRoutes {
     }
 
     private void receivePush(Context context) throws IOException {
+        RepositoryModel model = selectGitModel(context);
         requireGitAuthentication(context);
-        chargeCost(context, Limit.PUSHES_PER_MINUTE, 1);
-        if (readSetting(settings -> settings.classicProtection.containsKey("requiredStatusCheckContexts"))) {
+        chargeGitRequest(context, Limit.PUSHES_PER_MINUTE);
+        if (readSetting(model, settings -> settings.classicProtection.containsKey("requiredStatusCheckContexts"))) {
             throw new HttpResponseException(
                     403, "GH006: the required status checks of classic protection apply to every push");
         }
-        String oldTip = RepositoryModel.readBranchTip(model.gitDirectory, "main");
+        Map<String, String> oldTips;
+        synchronized (model) {
+            oldTips = model.readBaseTips();
+        }
         context.contentType("application/x-git-receive-pack-result").result(runGitService(context, "receive-pack"));
         synchronized (model) {
-            model.detectMerges(oldTip);
+            oldTips.forEach(model::detectMerges);
+            model.announcePushes();
         }
     }
 
     private byte[] runGitService(Context context, String... arguments) throws IOException {
         ProcessBuilder builder = new ProcessBuilder("git");
         builder.command().addAll(List.of(arguments));
-        builder.command().addAll(List.of("--stateless-rpc", model.gitDirectory.toString()));
+        builder.command()
+                .addAll(List.of(
+                        "--stateless-rpc", selectGitModel(context).gitDirectory.toString()));
         builder.environment().put("GIT_PROTOCOL", Objects.toString(context.header("Git-Protocol"), ""));
         InputStream body = "gzip".equals(context.header("Content-Encoding"))
                 ? new GZIPInputStream(context.bodyInputStream())
@@ -253,7 +297,15 @@ final class GitHubRoutes {
     }
 
     private void chargeCost(Context context, Limit limit, int cost) {
-        long retryAfterS = limits.chargeCost(limit, cost);
+        chargeCost(context, limit, "", cost);
+    }
+
+    private void chargeGitRequest(Context context, Limit limit) {
+        chargeCost(context, limit, getGitRepositoryName(context), 1);
+    }
+
+    private void chargeCost(Context context, Limit limit, String scope, int cost) {
+        long retryAfterS = limits.chargeCost(limit, scope, cost);
         if (retryAfterS > 0) {
             context.header("Retry-After", Long.toString(retryAfterS));
             throw new HttpResponseException(429, "exceeded the rate limit " + limit);

@@ -3,6 +3,7 @@ package io.mergeq.faults.pulls.github;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.javalin.Javalin;
@@ -15,6 +16,7 @@ import io.mergeq.config.Token;
 import io.mergeq.faults.pulls.TestHost;
 import io.mergeq.verification.cluster.CheckResult;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -53,18 +55,21 @@ public final class GitHubServer implements TestHost {
     private final RepositoryModel model;
     private final GitHubRoutes routes;
     private final Javalin server;
-    private final Queue<String> violations = new ConcurrentLinkedQueue<>();
+    private final Queue<String> violations;
     private final HttpClient webhookClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final ScheduledExecutorService pushDetector = Executors.newSingleThreadScheduledExecutor();
     private volatile boolean available = true;
+    private final String repository;
 
     public GitHubServer(Path directory, int port) throws IOException {
         Path packages = Path.of(
                 Objects.requireNonNull(System.getenv(PACKAGES_VARIABLE), PACKAGES_VARIABLE + " is not set"),
                 "@octokit");
         this.directory = Files.createDirectories(directory);
+        this.violations = new ConcurrentLinkedQueue<>();
         this.description = new ApiDescription(packages.resolve("openapi/generated/api.github.com.json"));
+        this.repository = REPOSITORY;
         this.model = new RepositoryModel(directory, this::sendWebhook);
         this.routes = new GitHubRoutes(
                 model,
@@ -86,9 +91,33 @@ public final class GitHubServer implements TestHost {
                 () -> updateModel(model::detectPushes), 0, PUSH_DETECTION_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
+    private GitHubServer(GitHubServer other, String name) {
+        this.directory = other.directory;
+        this.description = other.description;
+        this.repository = "wutong/" + name;
+        this.routes = other.routes;
+        this.server = other.server;
+        this.violations = other.violations;
+        this.model = new RepositoryModel(directory.resolve(name), this::sendWebhook);
+        model.settings.repositoryName = name;
+        routes.addRepository(name, model);
+        Future<?> unused = other.pushDetector.scheduleWithFixedDelay(
+                () -> updateModel(model::detectPushes), 0, PUSH_DETECTION_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public GitHubServer createRepository(String name) {
+        try {
+            Files.createDirectory(directory.resolve(name));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new GitHubServer(this, name);
+    }
+
     @Override
     public String getCloneUrl() {
-        return "http://" + HostPort.LOOPBACK_HOST + ":" + server.port() + "/" + REPOSITORY + ".git";
+        return "http://" + HostPort.LOOPBACK_HOST + ":" + server.port() + "/" + repository + ".git";
     }
 
     @Override
@@ -264,7 +293,9 @@ public final class GitHubServer implements TestHost {
     @Override
     public void close() {
         pushDetector.shutdownNow();
-        server.stop();
+        if (repository.equals(REPOSITORY)) {
+            server.stop();
+        }
     }
 
     void replaceInstallationToken() {
@@ -290,11 +321,12 @@ public final class GitHubServer implements TestHost {
     }
 
     private void sendWebhook(String name, Map<String, Object> fields) {
-        JsonNode payload = Json.MAPPER.valueToTree(fields);
+        ObjectNode payload = Json.MAPPER.valueToTree(fields);
+        payload.putObject("repository").put("full_name", repository);
         description
                 .validateWebhook(name, payload)
                 .forEach(problem -> violations.add("webhook " + name + ": " + problem));
-        JsonNode settings = model.webhookSettings;
+        JsonNode settings = routes.getWebhookSettings();
         if (settings.has("url")) {
             byte[] body = payload.toString().getBytes(UTF_8);
             HttpRequest request = HttpRequest.newBuilder(

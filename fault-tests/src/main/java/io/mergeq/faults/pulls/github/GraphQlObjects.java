@@ -21,6 +21,7 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
             "requiresApprovingReviews",
             "requiresCodeOwnerReviews",
             "requireLastPushApproval",
+            "dismissesStaleReviews",
             "requiresConversationResolution",
             "requiresStatusChecks",
             "requiresDeployments",
@@ -35,6 +36,7 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
         GraphQlEndpoint.Field pullRequests = arguments -> model.pulls.stream()
                 .filter(pull -> pull.open || !List.of("OPEN").equals(arguments.get("states")))
                 .filter(pull -> pull.baseBranch.equals(arguments.getOrDefault("baseRefName", pull.baseBranch)))
+                .filter(pull -> pull.headBranch.equals(arguments.getOrDefault("headRefName", pull.headBranch)))
                 .filter(pull -> !arguments.containsKey("labels")
                         || (pull.labelled
                                 && List.of(CodeHostConfig.DEFAULT_LABEL).equals(arguments.get("labels"))))
@@ -64,6 +66,8 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                         Map.entry("id", "R_1"),
                         Map.entry("defaultBranchRef", Objects.requireNonNull(createRef("main"))),
                         Map.entry("ref", ref),
+                        Map.entry("object", (GraphQlEndpoint.Field)
+                                arguments -> createCommit(String.valueOf(arguments.get("oid")))),
                         Map.entry("branchProtectionRules", listClassicProtections()),
                         Map.entry("mergeCommitAllowed", true),
                         Map.entry("squashMergeAllowed", true),
@@ -145,7 +149,7 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
         if (!pull.open) {
             fields.put("closedAt", pull.closedAt);
         }
-        if (pull.baseBranch.equals("main") && !model.settings.omitsReviewDecision) {
+        if (model.requiresReviews(pull.baseBranch) && !model.settings.omitsReviewDecision) {
             fields.put(
                     "reviewDecision",
                     Stream.of("CHANGES_REQUESTED", "APPROVED")
@@ -201,6 +205,53 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
         return model.settings.classicProtection.isEmpty() ? List.of() : List.of(protection);
     }
 
+    /** A commit without results is null, as an absent one is. Its status has only the latest of each context. */
+    private @Nullable Map<String, Object> createCommit(String oid) {
+        Map<String, Map<String, Object>> statusesByContext = new HashMap<>();
+        model.statusesByCommit
+                .get(oid)
+                .forEach(status -> statusesByContext.put(String.valueOf(status.get("context")), status));
+        List<Map<String, Object>> suites = model.workflowRunsById.values().stream()
+                .filter(run -> run.commit.equals(oid))
+                .map(this::createWorkflowSuite)
+                .toList();
+        if (statusesByContext.isEmpty()
+                && suites.isEmpty()
+                && model.getCheckRuns(oid).isEmpty()) {
+            return null;
+        }
+        return Map.of(
+                "__typename",
+                "Commit",
+                "oid",
+                oid,
+                "status",
+                Map.of("contexts", List.copyOf(statusesByContext.values())),
+                "checkSuites",
+                suites,
+                "statusCheckRollup",
+                createRollup(oid));
+    }
+
+    private Map<String, Object> createWorkflowSuite(RepositoryModel.WorkflowRun run) {
+        Map<String, Object> suite = new HashMap<>(Map.of(
+                "databaseId",
+                run.id,
+                "status",
+                run.conclusion.isEmpty() ? "IN_PROGRESS" : "COMPLETED",
+                "createdAt",
+                run.createdAt.toString(),
+                "workflowRun",
+                Map.of("databaseId", run.id, "event", run.event, "url", repositoryUrl + "/actions/runs/" + run.id)));
+        if (!run.conclusion.isEmpty()) {
+            suite.put("conclusion", run.conclusion);
+        }
+        if (!run.branch.isEmpty()) {
+            suite.put("branch", Map.of("name", run.branch));
+        }
+        return suite;
+    }
+
     private Map<String, Object> createRollup(String commit) {
         return Map.of(
                 "commit",
@@ -239,6 +290,11 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                 fields.put(name, stored.path(storedName).asText());
             }
         });
+        fields.put(
+                "status",
+                stored.has("conclusion")
+                        ? "COMPLETED"
+                        : Ascii.toUpperCase(stored.path("status").asText("queued")));
         if (stored.has("conclusion")) {
             fields.put("conclusion", Ascii.toUpperCase(stored.path("conclusion").asText()));
         }

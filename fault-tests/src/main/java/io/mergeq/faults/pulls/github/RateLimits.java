@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -34,17 +35,21 @@ final class RateLimits {
         }
     }
 
-    /** Holds one time for each unit of cost in the current window. */
-    private final Map<Limit, Deque<Long>> chargeTimesMs = new EnumMap<>(Limit.class);
+    /** Holds one time for each unit of cost in the current window, by limit and scope. */
+    private final Map<Map.Entry<Limit, String>, Deque<Long>> chargeTimesMs = new HashMap<>();
 
     private final Map<Limit, Integer> peakCosts = new EnumMap<>(Limit.class);
     private final Map<Limit, Integer> refusalCounts = new EnumMap<>(Limit.class);
     private final long startedAtMs = System.currentTimeMillis();
 
-    /** Charges {@code cost} and returns 0, or returns the seconds until {@code limit} has room again. */
-    synchronized long chargeCost(Limit limit, int cost) {
+    /**
+     * Charges {@code cost} and returns 0, or returns the seconds until {@code limit} has room again.
+     *
+     * @param scope the repository's name for a limit of git requests, and otherwise empty
+     */
+    synchronized long chargeCost(Limit limit, String scope, int cost) {
         long nowMs = System.currentTimeMillis();
-        Deque<Long> timesMs = chargeTimesMs.computeIfAbsent(limit, unused -> new ArrayDeque<>());
+        Deque<Long> timesMs = chargeTimesMs.computeIfAbsent(Map.entry(limit, scope), unused -> new ArrayDeque<>());
         while (!timesMs.isEmpty() && timesMs.getFirst() <= nowMs - limit.windowMs) {
             timesMs.removeFirst();
         }

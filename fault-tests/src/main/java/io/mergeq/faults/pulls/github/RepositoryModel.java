@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import io.mergeq.codehost.Json;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.faults.pulls.Programs;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The state of the repository on the test server. Callers synchronize on it. */
@@ -82,20 +85,48 @@ final class RepositoryModel {
         }
     }
 
+    /** A run of a workflow. Its id is also that of its check suite. */
+    static final class WorkflowRun {
+        final int id;
+        final String commit;
+        final String event;
+        final String branch;
+
+        /** The ids of the REST operations that have asked for its cancellation. */
+        final List<String> cancellations = new ArrayList<>();
+
+        Instant createdAt = Instant.now();
+
+        /** A {@code CheckConclusionState}, or empty until it completes. */
+        String conclusion = "";
+
+        WorkflowRun(int id, String commit, String event, String branch) {
+            this.id = id;
+            this.commit = commit;
+            this.event = event;
+            this.branch = branch;
+        }
+    }
+
     final Path gitDirectory;
     final Path forkDirectory;
     final List<Pull> pulls = new ArrayList<>();
     final List<JsonNode> labels = new ArrayList<>();
     final List<JsonNode> rulesets = new ArrayList<>();
+    final Map<Integer, WorkflowRun> workflowRunsById = new LinkedHashMap<>();
     ServerSettings settings = new ServerSettings();
 
-    /** The fields of each {@code StatusContext}. */
+    /** The fields of each {@code StatusContext}, oldest first. */
     final ListMultimap<String, Map<String, Object>> statusesByCommit = ArrayListMultimap.create();
 
-    JsonNode webhookSettings = Json.MAPPER.createObjectNode();
+    /** Takes the name and the new tip of each branch that mergeq's App has pushed. */
+    BiConsumer<String, String> pushListener = (branch, commit) -> {};
+
+    volatile JsonNode webhookSettings = Json.MAPPER.createObjectNode();
 
     private final List<CheckRun> checkRuns = new ArrayList<>();
     private final ListMultimap<String, CheckRun> checkRunsByCommit = ArrayListMultimap.create();
+    private Map<String, String> announcedTips = Map.of();
     private Instant lastEventTime = Instant.EPOCH;
     private final BiConsumer<String, Map<String, Object>> webhookSender;
 
@@ -156,12 +187,10 @@ final class RepositoryModel {
         return checkRunsByCommit.get(commit);
     }
 
-    int findSuiteApp(int suiteId) {
-        return checkRuns.stream()
-                .filter(run -> run.getSuiteId() == suiteId)
-                .findFirst()
-                .orElseThrow()
-                .appId();
+    /** Returns the latest run of a suite. */
+    CheckRun findSuiteRun(int suiteId) {
+        return Streams.findLast(checkRuns.stream().filter(run -> run.getSuiteId() == suiteId))
+                .orElseThrow();
     }
 
     int createCheckRun(int appId, JsonNode fields) {
@@ -179,18 +208,68 @@ final class RepositoryModel {
         return id;
     }
 
+    /** Adds {@code run}, or with a {@code conclusion} completes it. */
+    void updateWorkflow(WorkflowRun run, String conclusion) {
+        run.conclusion = conclusion;
+        workflowRunsById.put(run.id, run);
+        webhookSender.accept(
+                conclusion.isEmpty() ? "workflow-run-requested" : "workflow-run-completed",
+                Map.of("workflow_run", Map.of("id", run.id, "head_sha", run.commit, "head_branch", run.branch)));
+    }
+
+    /** Returns the tip of each branch below {@code mergeq/}, which only mergeq's App pushes. */
+    private Map<String, String> listQueueBranches() {
+        return Programs.runGit(
+                        gitDirectory, "for-each-ref", "--format=%(objectname)%(refname:lstrip=2)", "refs/heads/mergeq")
+                .lines()
+                .collect(Collectors.toMap(line -> line.substring(40), line -> line.substring(0, 40)));
+    }
+
+    /** Tells {@link #pushListener} of the branches that have changed since the last call. */
+    void announcePushes() {
+        Map<String, String> tips = listQueueBranches();
+        tips.forEach((branch, commit) -> {
+            if (!commit.equals(announcedTips.get(branch))) {
+                pushListener.accept(branch, commit);
+            }
+        });
+        announcedTips = tips;
+    }
+
     /** Returns the rules for {@code branch}, each with the id of its ruleset. */
     List<JsonNode> listBranchRules(String branch) {
+        String ref = "refs/heads/" + branch;
         List<JsonNode> rules = new ArrayList<>();
         for (int index = 0; index < rulesets.size(); index++) {
-            if (Json.listTexts(rulesets.get(index).at("/conditions/ref_name/include"))
-                    .contains("refs/heads/" + branch)) {
+            if (Json.listTexts(rulesets.get(index).at("/conditions/ref_name/include")).stream()
+                    .anyMatch(pattern -> pattern.endsWith("/**/*")
+                            ? ref.startsWith(pattern.replace("**/*", ""))
+                            : ref.equals(pattern))) {
                 for (JsonNode rule : rulesets.get(index).path("rules")) {
                     rules.add(((ObjectNode) rule).deepCopy().put("ruleset_id", index));
                 }
             }
         }
         return rules;
+    }
+
+    /** Returns the tip of each branch that an open pull request targets. */
+    Map<String, String> readBaseTips() {
+        return Maps.filterValues(
+                Maps.toMap(
+                        pulls.stream()
+                                .filter(pull -> pull.open)
+                                .map(pull -> pull.baseBranch)
+                                .iterator(),
+                        branch -> readBranchTip(gitDirectory, branch)),
+                tip -> !tip.isEmpty());
+    }
+
+    /** Returns whether a rule requires pull requests for {@code branch}, as the tests of {@code main} assume without one. */
+    boolean requiresReviews(String branch) {
+        return branch.equals("main")
+                || listBranchRules(branch).stream()
+                        .anyMatch(rule -> rule.path("type").asText().equals("pull_request"));
     }
 
     /** Moves the head of each open pull request whose branch has moved, and closes those that have lost a branch. */
@@ -219,13 +298,13 @@ final class RepositoryModel {
         }
     }
 
-    /** Marks the open pull requests against {@code main} as merged whose heads it has merged since {@code oldTip}. */
-    void detectMerges(String oldTip) {
-        for (String line : Programs.runGit(gitDirectory, "rev-list", "--merges", "--parents", oldTip + "..main")
+    /** Marks the open pull requests against {@code branch} as merged whose heads it has merged since {@code oldTip}. */
+    void detectMerges(String branch, String oldTip) {
+        for (String line : Programs.runGit(gitDirectory, "rev-list", "--merges", "--parents", oldTip + ".." + branch)
                 .lines()
                 .toList()) {
             for (Pull pull : pulls) {
-                if (pull.open && pull.baseBranch.equals("main") && line.endsWith(pull.headCommit)) {
+                if (pull.open && pull.baseBranch.equals(branch) && line.endsWith(pull.headCommit)) {
                     pull.mergeCommit = line.substring(0, line.indexOf(' '));
                     editPull(pull.number, "closed", unused -> pull.open = false);
                 }

@@ -1,6 +1,7 @@
 package io.mergeq.faults.pulls.github;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.javalin.http.HttpResponseException;
@@ -15,35 +16,14 @@ import java.util.function.UnaryOperator;
 
 /** Answers the REST operations that mergeq calls. The caller synchronizes on {@code model}. */
 record RestOperations(RepositoryModel model, String installationToken, boolean isAdministrator) {
-    private static final Map<String, Object> INSTALLATION = Map.of(
-            "id",
-            1,
-            "permissions",
-            Map.of(
-                    "contents",
-                    "write",
-                    "pull_requests",
-                    "write",
-                    "checks",
-                    "write",
-                    "workflows",
-                    "write",
-                    "statuses",
-                    "read",
-                    "actions",
-                    "read",
-                    "administration",
-                    "read"),
-            "events",
-            List.of("pull_request", "pull_request_review", "check_run", "status"));
-
     /** Returns the response's body. A list is returned whole. */
-    Object executeOperation(ApiDescription.Operation operation, JsonNode body) {
+    Object executeOperation(ApiDescription.Operation operation, Map<String, List<String>> query, JsonNode body) {
         UnaryOperator<String> parameter =
                 name -> Objects.requireNonNull(operation.pathParameters().get(name));
         Supplier<RepositoryModel.Pull> issue = () -> model.getPull(Long.parseLong(parameter.apply("issue_number")));
         return switch (operation.id()) {
-            case "apps/get-repo-installation" -> INSTALLATION;
+            case "apps/get-repo-installation" ->
+                Map.of("id", 1, "permissions", model.settings.permissions, "events", model.settings.events);
             case "apps/create-installation-access-token" -> {
                 if (!List.of(model.settings.repositoryName).containsAll(Json.listTexts(body.path("repositories")))) {
                     throw new HttpResponseException(422, "a repository does not exist");
@@ -138,12 +118,52 @@ record RestOperations(RepositoryModel model, String installationToken, boolean i
             case "git/delete-ref" ->
                 Programs.runGit(model.gitDirectory, "update-ref", "-d", "refs/" + parameter.apply("ref"));
             case "checks/get-suite" ->
-                Map.of("app", Map.of("id", model.findSuiteApp(Integer.parseInt(parameter.apply("check_suite_id")))));
+                Map.of(
+                        "app",
+                        Map.of(
+                                "id",
+                                model.findSuiteRun(Integer.parseInt(parameter.apply("check_suite_id")))
+                                        .appId()));
+            case "actions/list-workflow-runs-for-repo" ->
+                Map.of(
+                        "workflow_runs",
+                        List.of(Map.of(
+                                "run_attempt",
+                                model.findSuiteRun(Integer.parseInt(Objects.requireNonNull(query.get("check_suite_id"))
+                                                .get(0)))
+                                        .fields()
+                                        .path("run_attempt")
+                                        .asInt(1))));
+            case "actions/cancel-workflow-run", "actions/force-cancel-workflow-run" -> {
+                RepositoryModel.WorkflowRun run =
+                        Objects.requireNonNull(model.workflowRunsById.get(Integer.valueOf(parameter.apply("run_id"))));
+                run.cancellations.add(operation.id());
+                if (model.settings.refusesCancellations) {
+                    throw new HttpResponseException(409, "the workflow run cannot be cancelled");
+                }
+                yield Map.of();
+            }
+            case "repos/list-commit-statuses-for-ref" ->
+                Lists.reverse(model.statusesByCommit.get(parameter.apply("ref"))).stream()
+                        .map(RestOperations::convertStatus)
+                        .toList();
             case "checks/create" -> Map.of("id", model.createCheckRun(RepositoryModel.APP_ID, body));
             case "checks/update" ->
                 Map.of("id", model.updateCheckRun(Integer.parseInt(parameter.apply("check_run_id")), body));
             default -> throw new UnsupportedOperationException("the test server lacks the operation " + operation.id());
         };
+    }
+
+    /** Converts the fields of a {@code StatusContext}. */
+    private static Map<String, Object> convertStatus(Map<String, Object> fields) {
+        JsonNode status = Json.MAPPER.valueToTree(fields);
+        String suffix = status.at("/creator/__typename").asText().equals("Bot") ? "[bot]" : "";
+        return Map.of(
+                "id", status.path("id").asLong(),
+                "context", status.path("context").asText(),
+                "state", Ascii.toLowerCase(status.path("state").asText()),
+                "target_url", status.path("targetUrl").asText(),
+                "creator", Map.of("login", status.at("/creator/login").asText() + suffix));
     }
 
     private static <T> T addElement(List<T> list, T element) {

@@ -2,7 +2,9 @@ package io.mergeq.faults.pulls.github;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -10,6 +12,26 @@ import java.util.Objects;
 final class ServerSettings {
     /** The fields of the default branch's {@code BranchProtectionRule}; empty without classic protection. */
     final Map<String, Object> classicProtection = new HashMap<>();
+
+    /** The permissions of mergeq's App. */
+    final Map<String, String> permissions = new HashMap<>(Map.of(
+            "contents",
+            "write",
+            "pull_requests",
+            "write",
+            "checks",
+            "write",
+            "workflows",
+            "write",
+            "statuses",
+            "read",
+            "actions",
+            "read",
+            "administration",
+            "read"));
+
+    /** The events to which mergeq's App subscribes. */
+    final List<String> events = new ArrayList<>(List.of("pull_request", "pull_request_review", "check_run", "status"));
 
     /** The Apps that anyone can read, by slug. All others but mergeq's own are private. */
     final Map<String, Map<String, Object>> publicApps = new HashMap<>();
@@ -35,7 +57,7 @@ final class ServerSettings {
     boolean deletesBranches;
     String repositoryName = "monorepo";
 
-    /** A query for more pull requests takes longer than GitHub allows. */
+    /** A query for more pull requests or commits takes longer than GitHub allows. */
     int maxBatchSize = Integer.MAX_VALUE;
 
     /** Whether queries get a secondary rate limit with status 200 and without a header. */
@@ -44,7 +66,14 @@ final class ServerSettings {
     /** Whether writes, but not reads, get a secondary rate limit. */
     boolean limitsWrites;
 
+    /** Whether the GraphQL schema lacks {@code WorkflowRun.runAttempt}, as that of GitHub Enterprise Server 3.20 does. */
+    boolean lacksRunAttempt;
+
+    /** Whether the cancellation of a workflow run gets status 409. */
+    boolean refusesCancellations;
+
     int queryCount;
+    int restRequestCount;
 
     boolean isVisibleApp(int id) {
         return id == RepositoryModel.APP_ID

@@ -2,7 +2,6 @@ package io.mergeq.faults.pulls.github;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.codehost.BranchRules;
@@ -13,61 +12,35 @@ import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.MergedPullRequest;
 import io.mergeq.codehost.PullRequest;
+import io.mergeq.codehost.QueueBranch;
 import io.mergeq.codehost.SetupRequirement;
-import io.mergeq.config.CodeHostConfig;
-import io.mergeq.config.CodeHostCredentials;
 import io.mergeq.config.LandingConfig;
-import io.mergeq.config.Token;
 import io.mergeq.faults.pulls.Programs;
 import io.mergeq.faults.pulls.TestHost;
-import io.mergeq.verification.cluster.CheckResult;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client against the behaviors of GitHub that the test server reproduces, without a cluster. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class GitHubClientIT {
+class GitHubClientIT extends AbstractGitHubClientIT {
+    private static final List<QueueBranch> BRANCHES =
+            List.of(new QueueBranch("", LandingConfig.DEFAULT.withMergeMethod(LandingConfig.MergeMethod.MERGE)));
+
     private static final CommitStatus STATUS =
             new CommitStatus(CommitStatus.State.PENDING, "Queued", "https://queue.invalid/");
 
-    private Path directory;
-    private GitHubServer server;
     private CodeHost client;
     private long number;
     private String commit;
-
-    @BeforeAll
-    void startServer(@TempDir Path temporaryDirectory) throws IOException {
-        assumeTrue(
-                System.getenv(GitHubServer.PACKAGES_VARIABLE) != null || "true".equals(System.getenv("CI")),
-                GitHubServer.PACKAGES_VARIABLE + " is not set");
-        directory = temporaryDirectory;
-        server = new GitHubServer(directory, 0);
-        createBranch("main");
-    }
-
-    @AfterAll
-    void stopServer() {
-        if (server != null) {
-            server.close();
-        }
-    }
 
     @BeforeEach
     void openApprovedPullRequest() {
@@ -77,17 +50,7 @@ class GitHubClientIT {
         });
         server.protectMainline();
         client = CodeHosts.createClient(
-                new CodeHostConfig(
-                        CodeHostConfig.Type.GITHUB,
-                        URI.create(server.getCloneUrl().replace("/" + TestHost.REPOSITORY + ".git", "")),
-                        TestHost.REPOSITORY,
-                        CodeHostConfig.DEFAULT_LABEL,
-                        URI.create("https://queue.invalid"),
-                        Token.generate(),
-                        Duration.ofHours(1),
-                        new CodeHostCredentials.App(RepositoryModel.APP_ID, directory.resolve("app.pem")),
-                        Optional.empty(),
-                        CodeHostConfig.Mode.LIVE),
+                createConfig(),
                 new LandingConfig(
                         LandingConfig.MergeMethod.MERGE,
                         "Queue <queue@example.com>",
@@ -101,9 +64,12 @@ class GitHubClientIT {
         server.setLabel(number, "ada", true);
     }
 
-    @AfterEach
-    void requireValidTraffic() {
-        assertThat(server.checkTraffic()).allMatch(check -> check.status() == CheckResult.Status.HOLDS);
+    @Test
+    void findsTheCommitOfARef() throws IOException {
+        String refCommit = createBranch("probe");
+
+        assertThat(client.findRefCommit("refs/heads/probe")).contains(refCommit);
+        assertThat(client.findRefCommit("refs/heads/absent")).isEmpty();
     }
 
     @ParameterizedTest
@@ -272,7 +238,8 @@ class GitHubClientIT {
         server.editModel(model -> model.settings.limitsWrites = true);
         assertThatThrownBy(() -> client.setStatus(pullRequest, STATUS)).hasMessageContaining("status 403");
         assertThatThrownBy(() -> client.setStatus(pullRequest, STATUS)).hasMessageContaining("exhausted until");
-        assertThat(client.listSetupRequirements(Optional.empty(), List.of())).isNotEmpty();
+        assertThat(client.listSetupRequirements(Optional.empty(), List.of(), Optional.empty(), BRANCHES))
+                .isNotEmpty();
     }
 
     @Test
@@ -354,6 +321,14 @@ class GitHubClientIT {
     }
 
     @Test
+    void openBasesAreListedByHeadBranch() {
+        PullRequest pullRequest = readPullRequest();
+
+        assertThat(client.listOpenBases(pullRequest.headBranch())).isEqualTo(Map.of(pullRequest.number(), "main"));
+        assertThat(client.listOpenBases("other")).isEmpty();
+    }
+
+    @Test
     void branchIsDeletedOnlyAtTheExpectedCommit() {
         server.enableBranchDeletion();
         PullRequest pullRequest = readPullRequest();
@@ -411,6 +386,25 @@ class GitHubClientIT {
                         "started_at",
                         "2030-01-01T00:01:00Z"));
         assertThat(findUnmetRequirement().isEmpty()).isEqualTo(expectedPassed);
+
+        server.editModel(model -> model.settings.lacksRunAttempt = true);
+        assertThat(findUnmetRequirement().isEmpty())
+                .as("without the field runAttempt")
+                .isEqualTo(expectedPassed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "required_review_thread_resolution, true",
+        "dismiss_stale_reviews_on_push, false",
+        "require_last_push_approval, false"
+    })
+    void approvalSurvivesAPushUnlessARuleEndsIt(String parameter, boolean expectedToSurvive) {
+        Map<String, Object> parameters = Map.of(parameter, true);
+        addRule(Map.of("type", "pull_request", "parameters", parameters));
+        assertThat(readPullRequest().requirements().reviews())
+                .extracting(BranchRules.Review::survivesPush)
+                .containsExactly(expectedToSurvive);
     }
 
     @Test
@@ -534,12 +528,14 @@ class GitHubClientIT {
 
     private List<SetupRequirement.Result> evaluateSetup(boolean repairs) {
         return SetupRequirement.evaluateAll(
-                client.listSetupRequirements(Optional.empty(), List.of()), repairs, change -> {});
+                client.listSetupRequirements(Optional.empty(), List.of(), Optional.empty(), BRANCHES),
+                repairs,
+                change -> {});
     }
 
     private void assertRuleIsNamed(String text) {
         assertThat(client.listUnsupportedRules()).singleElement().asString().contains(text);
-        assertThat(client.listSetupRequirements(Optional.empty(), List.of()))
+        assertThat(client.listSetupRequirements(Optional.empty(), List.of(), Optional.empty(), BRANCHES))
                 .filteredOn(requirement -> requirement.description().contains(text))
                 .singleElement()
                 .matches(requirement ->
@@ -568,21 +564,5 @@ class GitHubClientIT {
     private Optional<String> findUnmetRequirement() {
         PullRequest.Requirements requirements = readPullRequest().requirements();
         return requirements.evaluator().apply(requirements.reviews());
-    }
-
-    private String createBranch(String name) {
-        Path repository = Path.of(server.getPushUrl("mei"));
-        String id = Programs.runGit(
-                repository,
-                "-c",
-                "user.name=Mei",
-                "-c",
-                "user.email=mei@example.com",
-                "commit-tree",
-                "-m",
-                name,
-                Programs.runGit(repository, "mktree"));
-        Programs.runGit(repository, "update-ref", "refs/heads/" + name, id);
-        return id;
     }
 }

@@ -1,0 +1,69 @@
+package io.mergeq.coordinator.ci;
+
+import io.mergeq.codehost.ci.CiClient;
+import io.mergeq.coordinator.WriteGate;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/**
+ * The driver of one queue's runs for one term of its leader. Its three state machines wait for different systems, so each has its own
+ * {@link StepScheduler}: a slow push delays no result, and a CI that is down delays no push.
+ */
+final class CiDriver {
+    /** Runs one {@link CiStep}. */
+    interface StepScheduler {
+        /** Makes the next step follow soon, also if one is running. */
+        void requestStep();
+    }
+
+    private final RunTracker tracker;
+    private final BranchPusher pusher;
+    private final RunObserver observer;
+    private final RunCanceller canceller;
+    private final StepScheduler pushSteps;
+    private final StepScheduler observeSteps;
+    private final LongSupplier clockMs;
+
+    CiDriver(
+            CiQueue queue,
+            BranchRemote remote,
+            CiClient client,
+            WriteGate gate,
+            PushLimit limit,
+            CiSettings settings,
+            LongSupplier clockMs,
+            Function<CiStep, StepScheduler> schedulerFactory) {
+        this.clockMs = clockMs;
+        this.tracker = new RunTracker(client, settings);
+        this.pusher = new BranchPusher(queue, remote, gate, limit, settings.maxBranchesPerPush(), clockMs);
+        this.observer = new RunObserver(queue, client.host(), tracker, settings, clockMs);
+        this.canceller = new RunCanceller(client.canceller(), gate, tracker, settings, clockMs);
+        this.pushSteps = schedulerFactory.apply(pusher);
+        this.observeSteps = schedulerFactory.apply(observer);
+        pusher.setRecordListener(observeSteps::requestStep);
+        observer.setCancellationListener(schedulerFactory.apply(canceller)::requestStep);
+        canceller.setProgressListener(observeSteps::requestStep);
+    }
+
+    /** Must be called at the start of the term, and after each event of the queue. */
+    void observeQueue() {
+        pushSteps.requestStep();
+        observeSteps.requestStep();
+    }
+
+    /** Reads the run of {@code commit}, if there is one. */
+    void observeWebhook(String commit) {
+        if (tracker.updateRun(commit, run -> run.requestRead(clockMs.getAsLong()))) {
+            observeSteps.requestStep();
+        }
+    }
+
+    boolean hasBranches() {
+        return pusher.hasBranches();
+    }
+
+    Optional<String> findProblem() {
+        return pusher.findProblem().or(observer::findProblem).or(canceller::findProblem);
+    }
+}

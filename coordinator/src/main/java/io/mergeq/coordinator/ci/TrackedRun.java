@@ -1,0 +1,303 @@
+package io.mergeq.coordinator.ci;
+
+import io.mergeq.api.ApiJson;
+import io.mergeq.codehost.ci.CheckState;
+import io.mergeq.codehost.ci.CiCanceller;
+import io.mergeq.codehost.ci.CiReporter;
+import io.mergeq.codehost.ci.CiRun;
+import io.mergeq.codehost.ci.CiRunState;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.CiBranch;
+import io.mergeq.core.model.CiStart;
+import io.mergeq.core.model.RunRecord;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one leader has learned about a run that may have been pushed, and the rules for its end. Times are on that leader's monotonic clock.
+ * {@link RunTracker} guards it.
+ */
+final class TrackedRun {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** A CI can create the builds of one push some time apart, and posts the last status after the end. */
+    private static final int REQUIRED_END_REPORT_COUNT = 2;
+
+    final CiRun run;
+    private final CiSettings settings;
+    private final boolean readsCi;
+    private final long fundedAtMs;
+    private RunRecord record;
+    private @Nullable CiRunState state;
+    private long timeoutAtMs = NEVER;
+
+    /** When the latest successful read began. */
+    private long readAtMs;
+
+    /** The next read that no poll may replace. */
+    private long readDueAtMs = NEVER;
+
+    private long stateChangedAtMs;
+    private CiCanceller.@Nullable Progress progress;
+    private boolean isCancelAttempted;
+    private boolean wasStoppedByRequest;
+    private int endReportCount;
+    private boolean wasReportedEnded;
+
+    /** When the CI itself confirmed the end. */
+    private long endedAtMs = NEVER;
+
+    TrackedRun(
+            RunRecord record, CiReporter reporter, CiSettings settings, boolean readsCi, long queueTimeMs, long nowMs) {
+        CiBranch branch = Objects.requireNonNull(record.ciBranch());
+        this.run = new CiRun(
+                branch.formatName(),
+                branch.commit(),
+                branch.checks(),
+                reporter,
+                Instant.ofEpochMilli(branch.createdAtMs()));
+        this.settings = settings;
+        this.readsCi = readsCi;
+        this.record = record;
+        this.fundedAtMs = nowMs - (queueTimeMs - record.spec().startedAtMs());
+        this.readAtMs = nowMs;
+        this.stateChangedAtMs = nowMs;
+    }
+
+    BuildId getId() {
+        return record.spec().id();
+    }
+
+    long getReadAtMs() {
+        return readAtMs;
+    }
+
+    /** The queue's time is that of its latest command, so a deadline that is derived from it is late, never early. */
+    void updateRecord(RunRecord newRecord, long queueTimeMs, long nowMs) {
+        CiStart start = newRecord.ciStart();
+        if (start != null && settings.timeoutMs().isPresent()) {
+            long deadlineMs = nowMs + start.atMs() + settings.timeoutMs().getAsLong() - queueTimeMs;
+            timeoutAtMs = start.equals(record.ciStart()) ? Math.min(timeoutAtMs, deadlineMs) : deadlineMs;
+        }
+        record = newRecord;
+    }
+
+    void requestRead(long nowMs) {
+        readDueAtMs = Math.min(readDueAtMs, nowMs);
+    }
+
+    /** Returns when a webhook, the timeout or a confirmed end calls for a read. */
+    long getReadDueAtMs() {
+        return LongStream.of(timeoutAtMs, endedAtMs)
+                .filter(timeMs -> timeMs > readAtMs)
+                .reduce(readDueAtMs, Math::min);
+    }
+
+    /** Must precede a read, so that a webhook during it causes another. */
+    void clearReadRequest() {
+        readDueAtMs = NEVER;
+    }
+
+    void recordState(CiRunState newState, long startedAtMs) {
+        if (!newState.equals(state)) {
+            stateChangedAtMs = startedAtMs;
+            endReportCount = 0;
+            // A status after the confirmed end can be that of a retry, so the end must be confirmed again.
+            if (state != null && newState.attemptCount() > state.attemptCount()) {
+                endedAtMs = NEVER;
+            }
+        }
+        state = newState;
+        readAtMs = startedAtMs;
+    }
+
+    /** Returns whether the CI should stop the run, because nothing that it can still report matters. */
+    boolean needsCancellation() {
+        return endedAtMs == NEVER
+                && progress != CiCanceller.Progress.UNSUPPORTED
+                && (record.cancelReason() != null || hasFailedCheck() || hasTimedOut());
+    }
+
+    /** {@code newProgress} is null if the request failed. */
+    void recordCancellation(CiCanceller.@Nullable Progress newProgress, long nowMs) {
+        isCancelAttempted |= newProgress != CiCanceller.Progress.DEFERRED;
+        wasStoppedByRequest |= newProgress == CiCanceller.Progress.STOPPING && readsCi;
+        progress = newProgress;
+        if (newProgress == CiCanceller.Progress.ENDED) {
+            endedAtMs = nowMs;
+        }
+    }
+
+    boolean isCancelAttempted() {
+        return isCancelAttempted;
+    }
+
+    /** Returns whether the checks have reported nothing since {@code timeMs}, so that a status may have been lost. */
+    boolean isSilentSince(long timeMs) {
+        return state != null && endedAtMs == NEVER && stateChangedAtMs <= timeMs;
+    }
+
+    /** Records whether the CI itself, when asked without a cancellation, said that the run has ended. */
+    void recordEndReport(boolean hasEnded, long nowMs) {
+        wasReportedEnded = hasEnded;
+        endReportCount = hasEnded ? endReportCount + 1 : 0;
+        if (endReportCount >= REQUIRED_END_REPORT_COUNT) {
+            endedAtMs = nowMs;
+        }
+    }
+
+    /** Returns whether {@code newState} has a status that arrived after the CI itself had reported the run's end. */
+    boolean isLateStatus(CiRunState newState) {
+        return wasReportedEnded && !newState.equals(state);
+    }
+
+    void forgetEndReports() {
+        endReportCount = 0;
+    }
+
+    /** Returns the commands that record what is new about the run. */
+    List<Command> listCommands() {
+        List<Command> commands = new ArrayList<>();
+        if (state != null) {
+            List<String> checkStates =
+                    state.checks().values().stream().map(ApiJson::formatEnum).toList();
+            if (hasNewAttempt()
+                    || !Objects.equals(state.url(), record.url())
+                    || !checkStates.equals(record.ciCheckStates())) {
+                commands.add(new Command.RecordCiStart(getId(), state.url(), state.attemptCount(), checkStates));
+            }
+        }
+        findReport()
+                .map(report -> CiReports.createFinish(record, report))
+                .or(this::findEarlyFailure)
+                .ifPresent(commands::add);
+        return commands;
+    }
+
+    /** Returns what an operator must know if the run, or one of its checks, is overdue. */
+    Optional<String> findDelay(long nowMs) {
+        if (state == null || state.hasEnded() || state.checks().containsValue(CheckState.RUNNING)) {
+            return Optional.empty();
+        }
+        long waitMs = nowMs - (state.phase() == CiRunState.Phase.NOT_STARTED ? fundedAtMs : stateChangedAtMs);
+        return Optional.of(describeChecks(state))
+                .filter(checks -> waitMs >= settings.startTimeoutMs() && !checks.isEmpty());
+    }
+
+    /** Returns the states of the checks if one is running, and none has reported for {@code maxSilenceMs}. */
+    Optional<String> findSilence(long nowMs, long maxSilenceMs) {
+        return state != null
+                        && state.checks().containsValue(CheckState.RUNNING)
+                        && nowMs - stateChangedAtMs >= maxSilenceMs
+                ? Optional.of(describeChecks(state))
+                : Optional.empty();
+    }
+
+    /** Returns the time from the run's funding to its latest status. */
+    long getDurationMs() {
+        return stateChangedAtMs - fundedAtMs;
+    }
+
+    boolean isInterrupted() {
+        return state != null && state.isInterrupted();
+    }
+
+    private Optional<BuildReport> findReport() {
+        boolean isCancelling = record.cancelReason() != null;
+        if (state != null && state.hasEnded()) {
+            return Optional.of(createResult(state));
+        } else if (state != null && state.isInterrupted() && settings.failsFast()) {
+            return Optional.of(createResult(state.withoutLaterStages()));
+        } else if (endedAtMs != NEVER && (isCancelling || (state != null && readAtMs >= endedAtMs))) {
+            return Optional.of(createResultWithoutStatus("the CI has ended the run"));
+        }
+        // A CI that is down restarts its builds when it returns, so one that can be asked must confirm the end.
+        boolean cannotBeConfirmed = readsCi ? progress == CiCanceller.Progress.NOT_FOUND : isCancelAttempted;
+        return hasTimedOut() && cannotBeConfirmed
+                ? Optional.of(createResultWithoutStatus("the CI's timeout has passed"))
+                : Optional.empty();
+    }
+
+    /** A failed check decides the result. The unreported checks may still start, so the slot stays charged. */
+    private Optional<Command.FinishCiRun> findEarlyFailure() {
+        return state != null
+                        && state.isInterrupted()
+                        && hasFailedCheck()
+                        && record.cancelReason() == null
+                        && findDelay(readAtMs).isPresent()
+                ? Optional.of(new Command.FinishCiRun(
+                        getId(), createFailure(state), /* hasBranch= */ true, /* keepsSlot= */ true))
+                : Optional.empty();
+    }
+
+    private BuildReport createResult(CiRunState ended) {
+        if (ended.phase() == CiRunState.Phase.PASSED) {
+            return BuildReport.of(BuildResult.PASSED);
+        } else if (record.cancelReason() != null
+                && (ended.phase() == CiRunState.Phase.CANCELLED || progress != CiCanceller.Progress.UNSUPPORTED)) {
+            // Some CI systems report a cancelled check as failed.
+            return BuildReport.of(BuildResult.CANCELLED);
+        }
+        return ended.phase() == CiRunState.Phase.FAILED
+                ? createFailure(ended)
+                : CiReports.createReport(
+                        BuildResult.LOST, "the CI has ended the run without a result: " + describeChecks(ended));
+    }
+
+    private BuildReport createResultWithoutStatus(String cause) {
+        if (state == null || record.cancelReason() != null) {
+            return BuildReport.of(BuildResult.CANCELLED);
+        } else if (hasFailedCheck()) {
+            return createFailure(state);
+        }
+        // Only a run that was still running at its timeout may have hung because of its changes.
+        return wasStoppedByRequest
+                ? CiReports.createReport(
+                        BuildResult.LOST, "the run exceeded the CI's timeout: " + describeChecks(state))
+                : CiReports.createReport(BuildResult.CANCELLED, cause + ", but " + describeChecks(state));
+    }
+
+    private static BuildReport createFailure(CiRunState failed) {
+        return CiReports.createReport(
+                BuildResult.FAILED,
+                failed.failedChecks().isEmpty()
+                        ? "a workflow failed, and " + describeChecks(failed)
+                        : "check " + String.join(", ", failed.failedChecks()) + " failed");
+    }
+
+    private boolean hasFailedCheck() {
+        return state != null && !state.failedChecks().isEmpty();
+    }
+
+    private boolean hasNewAttempt() {
+        CiStart start = record.ciStart();
+        return state != null && state.attemptCount() > (start == null ? 0 : start.attemptCount());
+    }
+
+    /** A read after the deadline must show that no check has started since, or still waits for a machine. */
+    private boolean hasTimedOut() {
+        return state != null
+                && readAtMs >= timeoutAtMs
+                && !hasNewAttempt()
+                && !state.checks().containsValue(CheckState.QUEUED);
+    }
+
+    private static String describeChecks(CiRunState state) {
+        return state.checks().entrySet().stream()
+                .filter(check -> check.getValue() != CheckState.PASSED)
+                .map(check -> "check " + check.getKey()
+                        + (check.getValue() == CheckState.UNREPORTED
+                                ? " never reported"
+                                : " was last reported as " + ApiJson.formatEnum(check.getValue())))
+                .collect(Collectors.joining(", "));
+    }
+}

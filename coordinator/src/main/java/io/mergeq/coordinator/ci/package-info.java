@@ -1,0 +1,5 @@
+/** Starts, follows and stops the runs on the team's CI. See docs/internals/team-ci.md. */
+@NullMarked
+package io.mergeq.coordinator.ci;
+
+import org.jspecify.annotations.NullMarked;

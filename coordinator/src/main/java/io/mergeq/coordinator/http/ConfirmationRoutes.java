@@ -1,0 +1,72 @@
+package io.mergeq.coordinator.http;
+
+import com.google.common.collect.Lists;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ConfirmationRequest;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.coordinator.auth.RepositoryRights.Level;
+import io.mergeq.coordinator.reporting.ChangeReader;
+import io.mergeq.coordinator.submission.ChangeConfirmer;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.model.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Confirms the changes that a restore or a recovery has held. */
+record ConfirmationRoutes(QueueAccess access) {
+    void registerRoutes(ApiRouter router) {
+        router.addPost("/v1/change-confirmations", this::confirmChanges, "queue");
+    }
+
+    static ChangeConfirmer createConfirmer(QueueAccess.Grant queue, ApiCall call) {
+        return new ChangeConfirmer(queue.service(), call.getUserName(), queue.isAdministrator());
+    }
+
+    private ConfirmationRequest.Response confirmChanges(ApiCall call) {
+        List<String> requestedIds = call.readBody(ConfirmationRequest.class).changes();
+        List<ChangeId> confirmedIds = new ArrayList<>();
+        if (requestedIds == null) {
+            for (QueueAccess.Grant queue : access.openQueues(call, Level.READ)) {
+                confirmedIds.addAll(createConfirmer(queue, call).confirmAllChanges());
+            }
+        } else {
+            var idsByQueue = access.groupChanges(call, Lists.transform(requestedIds, ChangeId::new), (id, error) -> {
+                throw error;
+            });
+            idsByQueue.forEach((queue, ids) -> checkChanges(ids, createConfirmer(queue, call)));
+            idsByQueue.forEach((queue, ids) ->
+                    confirmedIds.addAll(createConfirmer(queue, call).confirmChanges(ids)));
+        }
+        return new ConfirmationRequest.Response(Lists.transform(confirmedIds, ChangeId::value));
+    }
+
+    /** Throws if one of {@code ids} cannot land or belongs to another user. */
+    private static void checkChanges(List<ChangeId> ids, ChangeConfirmer confirmer) {
+        confirmer
+                .service()
+                .readQueue((queue, submissions) -> {
+                    for (ChangeId id : ids) {
+                        Submission submission = submissions.findSubmission(id);
+                        if (submission == null) {
+                            throw ChangeReader.createNotFoundError(id);
+                        }
+                        if (!confirmer.administrator()
+                                && !submission.submitter().equals(confirmer.actor())) {
+                            throw new ApiException(
+                                    ErrorCode.PERMISSION_DENIED,
+                                    "only the submitter of change " + id + " or an administrator may confirm it");
+                        }
+                        Verdict verdict = queue.findVerdict(id);
+                        if (verdict != null && verdict.state() != FinalState.LANDED) {
+                            throw new ApiException(
+                                    ErrorCode.CHANGE_FINAL,
+                                    "change " + id + " has failed or was cancelled; submit it with a new id");
+                        }
+                    }
+                    return ids;
+                })
+                .join();
+    }
+}

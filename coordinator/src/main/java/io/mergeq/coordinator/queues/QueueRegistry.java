@@ -1,0 +1,151 @@
+package io.mergeq.coordinator.queues;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import io.mergeq.config.RepositoryCatalog;
+import io.mergeq.coordinator.tasks.Requests;
+import io.mergeq.core.model.QueueName;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one {@link ManagedQueue} for each queue of the replicated state, and one {@link ManagedRepository} for each repository. Thread-safe. */
+final class QueueRegistry {
+    private static final Logger LOGGER = LoggerFactory.getLogger(QueueRegistry.class);
+
+    /** How long a repository stays open for a queue that is about to be added. */
+    private static final Duration RESERVATION = Duration.ofMinutes(1);
+
+    private final NodeContext node;
+    private final RepositoryCatalog catalog;
+    private final Executor closeExecutor;
+    private final Map<QueueName, ManagedQueue> queues = new ConcurrentHashMap<>();
+    private final Map<String, ManagedRepository> repositories = new ConcurrentHashMap<>();
+    private final Map<String, Long> reservedUntilNsByRepository = new HashMap<>();
+
+    /** Completes when everything that has been removed so far has stopped. */
+    private CompletableFuture<Void> closing = CompletableFuture.allOf();
+
+    QueueRegistry(NodeContext node, RepositoryCatalog catalog) {
+        this.node = node;
+        this.catalog = catalog;
+        this.closeExecutor = node.threads().createStepExecutor();
+        applySummaries(List.of(QueueSummary.INITIAL), false);
+    }
+
+    Optional<ManagedQueue> findQueue(QueueName name) {
+        return Optional.ofNullable(queues.get(name));
+    }
+
+    Collection<ManagedQueue> getQueues() {
+        return queues.values();
+    }
+
+    Collection<ManagedRepository> getRepositories() {
+        return repositories.values();
+    }
+
+    /** Returns the repository {@code id}, which need not have a queue. */
+    synchronized ManagedRepository reserveRepository(String id) {
+        reservedUntilNsByRepository.put(id, System.nanoTime() + RESERVATION.toNanos());
+        return getRepository(id);
+    }
+
+    /** Follows the read copy of the state, and the configuration files if {@code readsFiles}. */
+    synchronized void refreshQueues(boolean readsFiles) {
+        List<QueueSummary> summaries = Requests.awaitResult(node.cluster()
+                .readCopy((view, submissions) -> view.getCluster().getQueues().stream()
+                        .map(QueueSummary::fromView)
+                        .toList()));
+        // The file of a new repository precedes its first queue, which must not start without its code host.
+        boolean hasNewRepository = summaries.stream()
+                .anyMatch(
+                        summary -> !repositories.containsKey(summary.settings().repository()));
+        applySummaries(summaries, (readsFiles || hasNewRepository) && catalog.reloadFiles());
+    }
+
+    synchronized void stopAll() {
+        queues.values().forEach(ManagedQueue::stopServices);
+        repositories.values().forEach(ManagedRepository::closeRepository);
+        closing.join();
+    }
+
+    private void applySummaries(List<QueueSummary> summaries, boolean isCatalogModified) {
+        Map<QueueName, QueueSummary> summariesByName = Maps.uniqueIndex(summaries, QueueSummary::name);
+        Set<String> outdatedIds = isCatalogModified
+                ? Set.copyOf(Maps.filterValues(
+                                repositories,
+                                repository -> !repository.getConfig().equals(catalog.getConfig(repository.getId())))
+                        .keySet())
+                : Set.of();
+        queues.values()
+                .removeIf(queue -> stopIfOutdated(
+                        queue, summariesByName.get(queue.getSummary().name()), outdatedIds));
+        reservedUntilNsByRepository.values().removeIf(untilNs -> System.nanoTime() - untilNs >= 0);
+        Set<String> usedIds = summaries.stream()
+                .map(summary -> summary.settings().repository())
+                .collect(Collectors.toSet());
+        for (String id : List.copyOf(repositories.keySet())) {
+            boolean isUnused = !usedIds.contains(id) && !reservedUntilNsByRepository.containsKey(id);
+            if (isUnused || outdatedIds.contains(id)) {
+                addCloseAction(Objects.requireNonNull(repositories.remove(id))::closeRepository);
+            }
+            if (isUnused) {
+                addCloseAction(() -> node.directories().deleteRepository(id));
+            }
+        }
+        ListMultimap<ManagedRepository, ManagedQueue> queuesByRepository = ArrayListMultimap.create();
+        for (QueueSummary summary : summaries) {
+            ManagedQueue queue = queues.computeIfAbsent(
+                    summary.name(),
+                    name -> new ManagedQueue(
+                            node, getRepository(summary.settings().repository()), summary, closing));
+            queue.setSummary(summary);
+            queuesByRepository.put(queue.getRepository(), queue);
+        }
+        repositories.values().forEach(repository -> repository.setQueues(queuesByRepository.get(repository)));
+    }
+
+    /** {@code current} is null if the queue has been removed. */
+    private boolean stopIfOutdated(
+            ManagedQueue queue, @Nullable QueueSummary current, Set<String> outdatedRepositoryIds) {
+        QueueSummary known = queue.getSummary();
+        if (current != null
+                && !queue.isExpired()
+                && known.hasSameServices(current.settings(), current.firstSequence())
+                && !outdatedRepositoryIds.contains(known.settings().repository())) {
+            return false;
+        }
+        addCloseAction(queue::stopServices);
+        if (current == null) {
+            addCloseAction(() -> node.directories().deleteQueue(known.settings()));
+        }
+        return true;
+    }
+
+    private ManagedRepository getRepository(String id) {
+        return repositories.computeIfAbsent(
+                id, unused -> new ManagedRepository(node, id, catalog.getConfig(id), closing));
+    }
+
+    /** Stopping waits for running commands, so it does not happen on the caller's thread. */
+    private void addCloseAction(Runnable action) {
+        closing = closing.thenRunAsync(action, closeExecutor).exceptionally(error -> {
+            LOGGER.error("A queue did not stop cleanly", error);
+            return null;
+        });
+    }
+}

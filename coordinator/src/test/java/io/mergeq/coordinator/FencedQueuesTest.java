@@ -1,0 +1,201 @@
+package io.mergeq.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.mergeq.api.AddQueueRequest;
+import io.mergeq.api.BranchSubmitRequest;
+import io.mergeq.api.ChangeState;
+import io.mergeq.api.MainlineStatus;
+import io.mergeq.api.client.BackupClient;
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.RepositoryConfig;
+import io.mergeq.coordinator.backup.BackupArchive;
+import io.mergeq.coordinator.backup.RestoredQueue;
+import io.mergeq.coordinator.landing.QueueLineage;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.landing.Fence;
+import io.mergeq.git.landing.FenceOwner;
+import io.mergeq.git.landing.LandingOptions;
+import io.mergeq.git.landing.RemoteRefs;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Restarts and restores a real coordinator with two queues, whose state contradicts only one of their fences. */
+class FencedQueuesTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final String EXPECTED_REFUSAL = "has lost acknowledged requests";
+
+    @TempDir
+    Path directory;
+
+    private ClusterDefinition cluster;
+    private CoordinatorConfig config;
+    private CoordinatorConfig oldConfig;
+    private QueueClient client;
+    private QueueClient clientWithFewRetries;
+    private TestRemote main;
+    private TestRemote tools;
+
+    @BeforeEach
+    void copyDiskWithPendingChanges() throws IOException {
+        cluster = ClusterDefinition.createOnFreePorts(1, 1);
+        client = new QueueClient(cluster.createClientConfig(), TIMEOUT);
+        clientWithFewRetries = new QueueClient(cluster.createClientConfig(), Duration.ofSeconds(1));
+        main = new TestRemote(directory.resolve("main"));
+        tools = new TestRemote(directory.resolve("tools"));
+        config = cluster.createCoordinatorConfig(0, directory.resolve("data"))
+                .withRepository(RepositoryConfig.of(main.getUrl()));
+        oldConfig = config.withDataDirectory(directory.resolve("old"));
+        main.createBranch("in-main", Map.of("a", "a"));
+        tools.createBranch("in-tools", Map.of("a", "a"));
+        try (CoordinatorNode unused = CoordinatorNode.start(config)) {
+            client.getQueues().addQueue(new AddQueueRequest("tools", tools.getUrl(), "main", null));
+            client.submitBranch(new BranchSubmitRequest("in-main", "in-main"));
+            client.forQueue("tools").submitBranch(new BranchSubmitRequest("in-tools", "in-tools"));
+        }
+        try (Stream<Path> paths = Files.walk(config.dataDirectory())) {
+            for (Path path : paths.toList()) {
+                Files.copy(
+                        path,
+                        oldConfig.dataDirectory().resolve(config.dataDirectory().relativize(path)),
+                        StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+    }
+
+    @Test
+    void newerFenceOfAFurtherQueueRefusesRequestsAboutItsChanges() throws IOException {
+        advanceFence(tools, 1);
+
+        try (CoordinatorNode unused = CoordinatorNode.start(oldConfig)) {
+            await().atMost(TIMEOUT).until(() -> readRemoteError("tools").contains(EXPECTED_REFUSAL));
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThatThrownBy(() -> clientWithFewRetries.getChange("in-tools"))
+                            .hasMessageContaining(EXPECTED_REFUSAL));
+
+            assertThatThrownBy(() -> clientWithFewRetries.cancelChange("in-tools"))
+                    .hasMessageContaining(EXPECTED_REFUSAL);
+            assertThat(client.forQueue("tools").getQueueSummary().pendingCount())
+                    .isOne();
+        }
+    }
+
+    /** Only that fence covers the controls, such as a pause of the further queue. */
+    @Test
+    void newerFenceOfTheDefaultQueueStopsTheLanderOfAFurtherQueue() throws IOException {
+        advanceFence(main, 1);
+
+        try (CoordinatorNode unused = CoordinatorNode.start(oldConfig)) {
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(readRemoteError("tools")).contains(EXPECTED_REFUSAL));
+        }
+    }
+
+    @Test
+    void restoreRemovesAFurtherQueueWithAnOpenRollback() throws IOException {
+        advanceFence(tools, 1);
+        String oldTip = tools.resolveRevision(TestRemote.MAINLINE);
+        String oldFence = tools.resolveRevision(RemoteRefs.FENCE_REF);
+        // The lander records the first of these fences before it pushes the second.
+        advanceFence(tools, 2);
+        tools.getRemoteGit().runCommand("update-ref", "refs/heads/" + TestRemote.MAINLINE, oldTip);
+        tools.getRemoteGit().runCommand("update-ref", RemoteRefs.FENCE_REF, oldFence);
+        Path backup = directory.resolve("backup.zip");
+        try (CoordinatorNode unused = CoordinatorNode.start(config)) {
+            await().atMost(TIMEOUT)
+                    .until(() ->
+                            readMainline("tools").map(MainlineStatus::rollback).isPresent());
+            new BackupClient(cluster.createClientConfig()).downloadBackup(backup, BackupArchive::verifyArchive);
+        }
+
+        try (RestoredQueue queue = RestoredQueue.loadBackup(backup, oldConfig)) {
+            queue.removeOtherRepositories();
+
+            assertThat(queue.getStore().getView().getCluster().getQueues())
+                    .map(QueueView::getName)
+                    .containsExactly(QueueName.DEFAULT);
+        }
+    }
+
+    /** Epoch 1,000 stands for a recovery after the backup. */
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 1000", "false, 0"})
+    void restoreTakesTheFenceOfAQueueThatWasAddedAgainOnlyFromItsOwnCluster(boolean isOwnCluster, long epoch)
+            throws IOException {
+        Path backup = directory.resolve("backup.zip");
+        try (CoordinatorNode unused = CoordinatorNode.start(config)) {
+            tools.getRemoteGit().runCommand("update-ref", "refs/heads/" + TestRemote.MAINLINE, "in-tools");
+            await().atMost(TIMEOUT).until(() -> client.getChange("in-tools").state() == ChangeState.LANDED);
+            new BackupClient(cluster.createClientConfig()).downloadBackup(backup, BackupArchive::verifyArchive);
+        }
+        Mirror mirror = Mirror.open(directory.resolve("reader"), tools.getUrl());
+        String clusterLineage = isOwnCluster ? CoordinatorConfig.getLineage(config.clusterId()) : "other";
+        FenceOwner owner =
+                new FenceOwner(QueueLineage.computeLineage(clusterLineage, new QueueName("tools"), 99), epoch);
+        mirror.fetchMainline();
+        owner.claimFence(
+                mirror,
+                LandingOptions.fromConfig(RepositoryConfig.of(tools.getUrl())),
+                RemoteRefs.readRefs(mirror, RemoteRefs.FENCE_REF),
+                0);
+
+        try (RestoredQueue queue = RestoredQueue.loadBackup(backup, oldConfig)) {
+            Map<String, String> errorsByQueue = RestoredFence.takeOtherFences(
+                    queue, oldConfig, directory.resolve("coordinator.yaml"), InstantSource.system());
+
+            FenceOwner newOwner = FenceOwner.readOwner(
+                            mirror,
+                            RemoteRefs.readRefs(mirror, RemoteRefs.FENCE_REF).fence())
+                    .orElseThrow();
+            if (isOwnCluster) {
+                assertThat(errorsByQueue).isEmpty();
+                assertThat(newOwner.epoch()).isGreaterThan(epoch);
+            } else {
+                assertThat(errorsByQueue.get("tools")).contains("another cluster");
+                assertThat(newOwner).isEqualTo(owner);
+            }
+        }
+    }
+
+    private void advanceFence(TestRemote remote, int pushCount) throws IOException {
+        Mirror mirror = Mirror.open(directory.resolve("reader"), remote.getUrl());
+        try (CoordinatorNode unused = CoordinatorNode.start(config)) {
+            for (int index = 0; index < pushCount; index++) {
+                String commit = remote.pushToMainline(Map.of("direct", remote.resolveRevision(TestRemote.MAINLINE)));
+                await().atMost(TIMEOUT)
+                        .until(() -> commit.equals(Fence.readFence(
+                                        mirror,
+                                        RemoteRefs.readRefs(mirror, RemoteRefs.FENCE_REF)
+                                                .fence())
+                                .tip()));
+            }
+        }
+    }
+
+    private String readRemoteError(String queue) {
+        return readMainline(queue).map(MainlineStatus::remoteError).orElse("");
+    }
+
+    private Optional<MainlineStatus> readMainline(String queue) {
+        return Optional.ofNullable(client.forQueue(queue).getQueueSummary().mainline());
+    }
+}

@@ -1,0 +1,259 @@
+package io.mergeq.coordinator.ci;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.mergeq.codehost.ci.CheckState;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.CiChecks;
+import io.mergeq.core.model.CiLedger;
+import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.Run;
+import io.mergeq.git.ci.BuildFence;
+import io.mergeq.git.landing.FenceOwner;
+import io.mergeq.planner.Policy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class CiSimulationTest {
+    private static final int SEED_COUNT = 100;
+    private static final int GROUP_SEED_COUNT = 12;
+    private static final List<SimulatedCi.Kind> KINDS = List.of(SimulatedCi.Kind.values());
+    private static final Duration GITHUB_PUSH_INTERVAL = Duration.ofSeconds(22);
+
+    /** Runs the half-open range of seeds that two arguments name. */
+    public static void main(String[] arguments) {
+        LongStream.range(Long.parseLong(arguments[0]), Long.parseLong(arguments[1]))
+                .parallel()
+                .forEach(CiSimulationTest::runSeed);
+    }
+
+    @Test
+    void promisesHoldOnTheRecordsOfTheCi() {
+        LongStream.range(0, SEED_COUNT).forEach(CiSimulationTest::runSeed);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ADAPTIVE", "BATCH"})
+    void promisesHoldForGroups(Policy policy) {
+        int passedGroupCount = 0;
+        for (int seed = 0; seed < GROUP_SEED_COUNT; seed++) {
+            CiSimulation simulation = new CiSimulation(
+                    seed, KINDS.get(seed % KINDS.size()), Duration.ofSeconds(seed % 2 * 3L), policy, 8);
+            assertThatCode(() -> simulation.runRandomFaults(60))
+                    .as("seed %s", seed)
+                    .doesNotThrowAnyException();
+            passedGroupCount += simulation.passedGroupCount;
+        }
+
+        assertThat(passedGroupCount).isPositive();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void ciThatStartsNothingIsNamedAndFailsNoChange(SimulatedCi.Kind kind) {
+        CiSimulation simulation = new CiSimulation(1, kind, Duration.ZERO);
+        simulation.ci.startOutage(Duration.ofHours(2).toMillis());
+        submitChanges(simulation, 0);
+
+        simulation.runFor(Duration.ofHours(1));
+
+        assertThat(simulation.findProblem().orElseThrow())
+                .contains("has not started", "check linux never reported", "mergeq ci release");
+        assertThat(simulation.cluster.getView().getPendingChanges()).hasSize(6);
+        simulation.checkVerdicts();
+        simulation.checkCleanup();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FAILED", "CANCELLED", "SKIPPED"})
+    void ciWhoseMachinesAreBrokenFailsNoChange(CheckState result) {
+        for (int seed = 0; seed < 10; seed++) {
+            CiSimulation simulation = new CiSimulation(seed, KINDS.get(seed % KINDS.size()), Duration.ZERO);
+            submitChanges(simulation, 0);
+            simulation.runFor(Duration.ofSeconds(20L * seed));
+            simulation.ci.brokenResult = result;
+            simulation.submitChange(new ChangeId("late"), false);
+            simulation.runFor(Duration.ofMinutes(5L * seed + 3));
+            simulation.ci.brokenResult = null;
+
+            simulation.checkVerdicts();
+            simulation.checkCleanup();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FAILED", "CANCELLED"})
+    void pipelineThatStopsAtAFailedStageIsNamedAndEndsWithFailFast(CheckState defectResult) {
+        CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.UNCANCELLABLE, Duration.ZERO);
+        simulation.ci.hasStages = true;
+        simulation.ci.defectResult = defectResult;
+        simulation.reconnectWithoutTimeout(/* failsFast= */ false);
+        submitChanges(simulation, 1);
+
+        simulation.runFor(Duration.ofHours(1));
+
+        assertThat(simulation.findProblem().orElseThrow()).contains("check windows never reported", "--ci-fail-fast");
+        simulation.reconnectWithoutTimeout(/* failsFast= */ true);
+        simulation.checkVerdicts();
+        simulation.checkCleanup();
+    }
+
+    @Test
+    void newLeaderDoubtsOnlyTheLastPushAfterARestoreOfTheGitServer() {
+        FenceOwner owner = new FenceOwner("lineage", 0);
+        Optional<BuildFence> restored = Optional.of(new BuildFence(owner, 1, 2, "commit"));
+
+        assertThat(BuildFence.createClaim(
+                        restored, "commit", owner, 2, new CiLedger(CiLedger.Adoption.DONE, 7, CiChecks.NONE)))
+                .map(BuildFence::pushNumber)
+                .hasValue(6L);
+    }
+
+    @Test
+    void runsKeepTheirSlotsAfterARestoreOfTheGitServer() {
+        CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.CONFIRMING, Duration.ZERO);
+        simulation.submitChange(new ChangeId("landed"), false);
+        simulation.checkVerdicts();
+        simulation.runFor(Duration.ofMinutes(1));
+        Runnable restore = simulation.branches.createBackup();
+        simulation.ci.startOutage(Duration.ofMinutes(1).toMillis());
+        simulation.submitChange(new ChangeId("first"), false);
+        simulation.runFor(Duration.ofSeconds(5));
+        Set<BuildId> pushedIds = Set.copyOf(simulation.branches.getBranchIds());
+
+        restore.run();
+        simulation.submitChange(new ChangeId("second"), false);
+        simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(pushedIds).isNotEmpty();
+        assertThat(simulation.cluster.getView().getLedger().listCiRuns())
+                .map(run -> run.getRecord().spec().id())
+                .containsAll(pushedIds);
+    }
+
+    @Test
+    void failedStageGivesAVerdictUnderDefaultSettingsAndKeepsItsSlot() {
+        CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.UNCANCELLABLE, Duration.ZERO);
+        simulation.ci.hasStages = true;
+        simulation.reconnectWithoutTimeout(/* failsFast= */ false);
+        ChangeId id = new ChangeId("defective");
+        simulation.submitChange(id, true);
+
+        simulation.runFor(Duration.ofHours(1));
+
+        QueueView queue = simulation.cluster.getView();
+        assertThat(queue.findVerdict(id)).isInstanceOf(Verdict.Failed.class);
+        assertThat(queue.getLedger().listCiRuns())
+                .hasSizeGreaterThanOrEqualTo(2)
+                .hasSameSizeAs(simulation.branches.getBranchIds());
+        assertThat(simulation.findProblem().orElseThrow()).contains("keeps its slot", "--ci-fail-fast");
+        simulation.reconnectWithoutTimeout(/* failsFast= */ true);
+        simulation.checkVerdicts();
+        simulation.checkCleanup();
+    }
+
+    @Test
+    void ciThatDiesDuringARunIsNamedUnderDefaultSettings() {
+        CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.UNCANCELLABLE, Duration.ZERO);
+        simulation.reconnectWithoutTimeout(/* failsFast= */ false);
+        simulation.submitChange(new ChangeId("first"), false);
+        simulation.checkVerdicts();
+        simulation.submitChange(new ChangeId("second"), false);
+        simulation.runFor(Duration.ofSeconds(6));
+        simulation.ci.startOutage(Duration.ofHours(2).toMillis());
+
+        simulation.runFor(Duration.ofMinutes(1));
+        assertThat(simulation.findProblem()).isEmpty();
+        simulation.runFor(Duration.ofMinutes(15));
+
+        assertThat(simulation.findProblem().orElseThrow())
+                .contains("has reported nothing", "was last reported as running", "mergeq ci release");
+    }
+
+    @Test
+    void lossOfTwoChangesRunnersAndOneFlakeFailNoChange() {
+        int testedSeedCount = 0;
+        for (int seed = 0; seed < 60; seed++) {
+            CiSimulation simulation = new CiSimulation(seed, SimulatedCi.Kind.UNCANCELLABLE, Duration.ZERO);
+            for (String id : List.of("first", "second")) {
+                simulation.submitChange(new ChangeId(id), false);
+                simulation.runFor(Duration.ofSeconds(6));
+            }
+            List<Run> runs = simulation.cluster.getView().getLedger().listCiRuns();
+            boolean runsBothChanges =
+                    runs.stream().map(run -> run.getSpec().head()).distinct().count() == 2;
+            if (runsBothChanges && simulation.ci.loseRunners() == runs.size()) {
+                simulation.ci.checksBeforeFlake = seed % 6 * SimulatedCi.CHECKS.size();
+                assertThatCode(simulation::checkVerdicts).as("seed %s", seed).doesNotThrowAnyException();
+                testedSeedCount++;
+            }
+        }
+
+        assertThat(testedSeedCount).isGreaterThan(20);
+    }
+
+    @Test
+    void treeThatTheRemoteRefusesFailsOnlyItsChange() {
+        CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.CONFIRMING, Duration.ZERO);
+        simulation.branches.refusesDefects = true;
+        submitChanges(simulation, 1);
+
+        simulation.checkVerdicts();
+        simulation.checkCleanup();
+    }
+
+    @Test
+    void refusedDeletionsAreNamedAndStopNoRun() {
+        CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.CONFIRMING, GITHUB_PUSH_INTERVAL);
+        simulation.branches.refusesDeletions = true;
+        submitChanges(simulation, 1);
+
+        simulation.checkVerdicts();
+
+        assertThat(simulation.findProblem().orElseThrow()).contains("cannot be deleted", "hook declined");
+        simulation.branches.refusesDeletions = false;
+        simulation.checkCleanup();
+    }
+
+    @Test
+    void clusterWithoutTheFenceOfLandingsSendsNothing() {
+        CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.CONFIRMING, Duration.ZERO);
+        simulation.isGateOpen = false;
+        submitChanges(simulation, 0);
+
+        simulation.runFor(Duration.ofMinutes(5));
+
+        assertThat(simulation.cluster.getView().getLedger().getRuns()).isNotEmpty();
+        assertThat(simulation.environment.requestCount).isZero();
+        simulation.isGateOpen = true;
+        simulation.checkVerdicts();
+    }
+
+    private static void submitChanges(CiSimulation simulation, int defectCount) {
+        for (int index = 0; index < 6; index++) {
+            simulation.submitChange(new ChangeId("c" + index), index < defectCount);
+        }
+    }
+
+    private static void runSeed(long seed) {
+        try {
+            new CiSimulation(seed, KINDS.get((int) (seed % KINDS.size())), Duration.ofSeconds(seed % 2 * 3))
+                    .runRandomFaults(20);
+        } catch (AssertionError | RuntimeException e) {
+            throw new AssertionError(
+                    "seed " + seed + " failed: "
+                            + String.valueOf(e.getMessage()).replaceAll("\\s+", " ") + " (reproduce with the arguments "
+                            + seed + " " + (seed + 1) + ")",
+                    e);
+        }
+    }
+}

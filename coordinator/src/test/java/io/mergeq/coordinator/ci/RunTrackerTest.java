@@ -1,0 +1,81 @@
+package io.mergeq.coordinator.ci;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.codehost.ci.BuildbotCanceller;
+import io.mergeq.codehost.ci.CheckState;
+import io.mergeq.codehost.ci.CiClient;
+import io.mergeq.codehost.ci.CiReporter;
+import io.mergeq.codehost.ci.CiRunState;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.CiBranch;
+import io.mergeq.core.model.CiLedger;
+import io.mergeq.core.model.RunRecord;
+import io.mergeq.core.model.RunSpec;
+import io.mergeq.core.model.SessionId;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+class RunTrackerTest {
+    private final RunTracker tracker = new RunTracker(
+            new CiClient(
+                    null,
+                    new CiReporter.Account("ci"),
+                    new BuildbotCanceller(URI.create("http://127.0.0.1"), Optional.empty())),
+            new CiSettings(OptionalLong.empty(), 60_000, false, 10_000, 0, 10));
+
+    @Test
+    void lateStatusKeepsOnlyLaterRunsFromCountingAsLost() {
+        List<Integer> ids = List.of(1, 2, 3);
+        tracker.updateRuns(
+                new CiQueueState(
+                        0,
+                        0,
+                        true,
+                        true,
+                        CiLedger.INITIAL,
+                        ids.stream().map(RunTrackerTest::createRun).toList()),
+                0);
+        ids.forEach(id -> tracker.recordState(formatCommit(id), createState(CheckState.UNREPORTED), 0));
+        ids.forEach(id -> tracker.updateRun(formatCommit(id), run -> run.recordEndReport(true, 30_000)));
+
+        tracker.recordState(formatCommit(2), createState(CheckState.QUEUED), 40_000);
+        ids.forEach(id -> tracker.updateRun(formatCommit(id), run -> run.recordEndReport(true, 60_000)));
+        tracker.recordState(formatCommit(1), createState(CheckState.UNREPORTED), 60_000);
+        tracker.recordState(formatCommit(3), createState(CheckState.UNREPORTED), 60_000);
+
+        List<Command> commands = tracker.mapRuns(
+                runs -> runs.flatMap(run -> run.listCommands().stream()).toList());
+        assertThat(commands)
+                .filteredOn(Command.FinishCiRun.class::isInstance)
+                .extracting(finish -> ((Command.FinishCiRun) finish).run())
+                .containsExactly(new BuildId(1));
+    }
+
+    private static RunRecord createRun(int number) {
+        BuildId id = new BuildId(number);
+        return new RunRecord(
+                new RunSpec(id, id, new ChangeId("change"), BuildKind.SPECULATIVE, "ci", SessionId.NONE, "(ci)", 0),
+                null,
+                null,
+                null,
+                new CiBranch(id, formatCommit(number), List.of("test"), 0, 1),
+                null,
+                List.of());
+    }
+
+    private static CiRunState createState(CheckState state) {
+        return new CiRunState(CiRunState.Phase.NOT_STARTED, Map.of("test", state), List.of(), null, 0);
+    }
+
+    private static String formatCommit(int number) {
+        return "%040d".formatted(number);
+    }
+}

@@ -1,0 +1,276 @@
+package io.mergeq.coordinator.queues;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.HttpServer;
+import io.mergeq.api.AddQueueRequest;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.ApiLimits;
+import io.mergeq.api.BranchSubmitRequest;
+import io.mergeq.api.MainlineStatus;
+import io.mergeq.api.QueueDetail;
+import io.mergeq.api.QueueNames;
+import io.mergeq.api.UpdateQueueRequest;
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.config.ClientConfig;
+import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.CodeHostCredentials;
+import io.mergeq.config.LandingConfig;
+import io.mergeq.config.RepositoryCatalog;
+import io.mergeq.config.RepositoryConfig;
+import io.mergeq.config.Token;
+import io.mergeq.coordinator.CoordinatorNode;
+import io.mergeq.git.landing.RemoteRefs;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Adds queues to a real coordinator without workers, so that their changes stay pending. */
+class QueueSupervisorTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    @TempDir
+    Path directory;
+
+    private TestRemote main;
+    private TestRemote tools;
+    private CoordinatorNode node;
+    private ClientConfig clientConfig;
+    private QueueClient client;
+
+    @BeforeEach
+    void startCoordinator() throws IOException {
+        ClusterDefinition cluster = ClusterDefinition.createOnFreePorts(1, 1);
+        clientConfig = cluster.createClientConfig();
+        client = new QueueClient(clientConfig, TIMEOUT);
+        main = new TestRemote(directory.resolve("main"));
+        tools = new TestRemote(directory.resolve("tools"));
+        node = CoordinatorNode.start(
+                cluster.createCoordinatorConfig(0, directory.resolve("data"))
+                        .withRepository(RepositoryConfig.of(main.getUrl())),
+                Optional.of(directory.resolve("coordinator.yaml")));
+    }
+
+    @AfterEach
+    void stopCoordinator() {
+        node.close();
+    }
+
+    @Test
+    void refusesQueueThatCouldNotLand() {
+        assertThatThrownBy(() -> addQueue("a", "https://bot:secret@127.0.0.1:1/a", "main"))
+                .hasMessageContaining("no credentials")
+                .hasMessageNotContaining("secret");
+        assertThatThrownBy(() -> addQueue("a", "relative/path", "main")).hasMessageContaining("absolute path");
+        assertThatThrownBy(() -> addQueue("a", directory + "/absent", "main")).hasMessageContaining("cannot be read");
+        assertThatThrownBy(() -> addQueue("a", tools.getUrl(), "absent")).hasMessageContaining("does not exist");
+        assertThatThrownBy(() -> addQueue("a", tools.getUrl(), "a/*/*")).hasMessageContaining("at most one *");
+        assertThatThrownBy(() -> addQueue("a", null, "main")).hasMessageContaining("already has the queue default");
+
+        assertThat(listQueueNames()).containsExactly("default");
+    }
+
+    @Test
+    void fenceRevealsASecondQueueOfOneBranch() throws IOException {
+        addQueue("first", tools.getUrl(), "main");
+        addQueue("second", createAlias("alias"), "main");
+        submitBranch(tools, "first", "a");
+        tools.pushToMainline(Map.of("direct", "1"));
+        await().atMost(TIMEOUT)
+                .until(() -> !tools.getRemoteGit()
+                        .runCommand("for-each-ref", RemoteRefs.FENCE_REF)
+                        .output()
+                        .isEmpty());
+
+        assertThatThrownBy(() -> addQueue("third", createAlias("other-alias"), "main"))
+                .hasMessageContaining("already has the queue first");
+        tools.pushToMainline(Map.of("direct", "2"));
+        tools.createBranch("b", Map.of("b", "b"));
+        QueueClient clientWithoutRetries = new QueueClient(clientConfig, Duration.ZERO);
+        assertThatThrownBy(
+                        () -> clientWithoutRetries.forQueue("second").submitBranch(new BranchSubmitRequest("b", "b")))
+                .hasMessageContaining("another queue of this cluster");
+    }
+
+    @Test
+    void oneListingFollowsTheBranchesOfAllQueues() throws IOException {
+        main.createBranch("release/1", Map.of("version", "1"));
+        addQueue("all", null, "*");
+        submitBranch(main, "default", "keeps-listings-frequent");
+        main.createBranch("release/2", Map.of("version", "2"));
+        await().atMost(TIMEOUT).until(() -> listQueueNames().contains("all/release/2"));
+        assertThat(listQueueNames()).contains("all/release/1").doesNotContain("all/main");
+        assertThatThrownBy(() -> client.getQueues().removeQueue("all/release/1"))
+                .hasMessageContaining("would return");
+
+        main.writeFiles(Map.of("direct", "1"));
+        String commit = main.commitAndPush("release/2", "Push directly");
+        main.getRemoteGit().runCommand("branch", "-D", "release/1");
+
+        await().atMost(TIMEOUT)
+                .until(() -> commit.equals(readMainline("all/release/2")
+                        .map(MainlineStatus::commit)
+                        .orElse("")));
+        await().atMost(TIMEOUT).until(() -> !listQueueNames().contains("all/release/1"));
+    }
+
+    @Test
+    void invalidConfigurationStopsOnlyItsRepositoryUntilItIsRepaired() throws IOException {
+        addQueue("tools", tools.getUrl(), "main");
+        submitBranch(tools, "tools", "a");
+        Path file = RepositoryCatalog.saveRepository(
+                directory.resolve("coordinator.yaml"), RepositoryConfig.of(tools.getUrl()));
+        Files.writeString(file, "landing: {signing_key: absent}\n", StandardOpenOption.APPEND);
+
+        await().atMost(TIMEOUT)
+                .until(() -> readMainline("tools")
+                        .map(MainlineStatus::remoteError)
+                        .orElse("")
+                        .contains("signing_key"));
+        submitBranch(main, "default", "b");
+
+        Files.delete(file);
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        readMainline("tools").map(MainlineStatus::remoteError).isEmpty());
+        submitBranch(tools, "tools", "c");
+    }
+
+    @Test
+    void repositoryThatWasConnectedLaterAcceptsNoBranchWithoutItsFile() throws IOException {
+        addQueue("tools", tools.getUrl(), "main");
+        tools.createBranch("unreviewed", Map.of("a", "a"));
+        HttpServer host = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        host.start();
+        try {
+            Path file = saveConnection(
+                    URI.create("http://127.0.0.1:" + host.getAddress().getPort()));
+            await().atMost(TIMEOUT)
+                    .until(() -> ApiJson.formatJson(client.forQueue(QueueNames.ALL)
+                                    .getControls()
+                                    .listControls(null, 10))
+                            .contains("mergeq connect"));
+            client.getQueues().updateQueue("tools", new UpdateQueueRequest(null, List.of("weight")));
+
+            Files.delete(file);
+
+            await().atMost(TIMEOUT)
+                    .until(() -> readMainline("tools")
+                            .map(MainlineStatus::remoteError)
+                            .orElse("")
+                            .contains("no valid file"));
+            assertThatThrownBy(() -> new QueueClient(clientConfig, Duration.ZERO)
+                            .forQueue("tools")
+                            .submitBranch(new BranchSubmitRequest("unreviewed", "unreviewed")))
+                    .hasMessageContaining("no valid file");
+            client.getQueues().removeQueue("tools");
+            addQueue("tools", tools.getUrl(), "main");
+            submitBranch(tools, "tools", "plain");
+        } finally {
+            host.stop(0);
+        }
+    }
+
+    @Test
+    void clientsOfAStalledRepositoryDoNotUseUpTheLimitOnWrites() throws IOException {
+        addQueue("tools", tools.getUrl(), "main");
+        submitBranch(tools, "tools", "first");
+        tools.createBranch("stalled", Map.of("stalled", "1"));
+        tools.installHook("pre-receive", "while [ -e blocked ]; do sleep 0.1; done");
+        Path blockedFile = Files.createFile(Path.of(tools.getUrl(), "blocked"));
+        HttpClient http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        HttpRequest request = HttpRequest.newBuilder(
+                        clientConfig.urls().get(0).resolve("/v1/branch-submissions?queue=tools"))
+                .header("Authorization", "Bearer " + clientConfig.token().value())
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString(
+                        ApiJson.formatJson(new BranchSubmitRequest("stalled", "stalled"))))
+                .build();
+        List<String> answers = new ArrayList<>();
+        List<CompletableFuture<HttpResponse<String>>> responses = new ArrayList<>();
+
+        // A read after each request keeps the unparsed ones from reaching the limit together.
+        for (int count = 0; count < ApiLimits.MAX_REQUESTS_IN_FLIGHT + 50; count++) {
+            responses.add(http.sendAsync(request, HttpResponse.BodyHandlers.ofString()));
+            client.getNodeStatus(clientConfig.urls().get(0));
+        }
+        responses.forEach(response -> answers.add(response.join().body()));
+        Files.delete(blockedFile);
+
+        assertThat(answers)
+                .anyMatch(answer -> answer.contains("in_progress"))
+                .noneMatch(answer -> answer.contains("overloaded"));
+    }
+
+    private Path saveConnection(URI hostUrl) throws IOException {
+        CodeHostConfig host = new CodeHostConfig(
+                CodeHostConfig.Type.GITEA,
+                hostUrl,
+                "acme/tools",
+                CodeHostConfig.DEFAULT_LABEL,
+                hostUrl,
+                Token.generate(),
+                Duration.ofSeconds(1),
+                new CodeHostCredentials.AccessToken(Token.generate()),
+                Optional.empty(),
+                CodeHostConfig.Mode.LIVE);
+        LandingConfig landing = new LandingConfig(
+                LandingConfig.DEFAULT.mergeMethod(),
+                LandingConfig.DEFAULT.committer(),
+                Optional.empty(),
+                Optional.empty(),
+                LandingConfig.FENCE_BRANCH_REF);
+        return RepositoryCatalog.saveRepository(
+                directory.resolve("coordinator.yaml"),
+                RepositoryConfig.of(tools.getUrl()).withCodeHost(host, landing));
+    }
+
+    /** Returns a path that git resolves to {@code tools}, but that has another key. */
+    private String createAlias(String name) throws IOException {
+        Path alias = Files.createDirectory(directory.resolve(name));
+        Files.writeString(alias.resolve(".git"), "gitdir: " + tools.getUrl() + "\n");
+        return alias.toString();
+    }
+
+    private void addQueue(String name, @Nullable String url, String branch) {
+        client.getQueues().addQueue(new AddQueueRequest(name, url, branch, null));
+    }
+
+    private void submitBranch(TestRemote remote, String queue, String branch) throws IOException {
+        remote.createBranch(branch, Map.of(branch, branch));
+        client.forQueue(queue).submitBranch(new BranchSubmitRequest(branch, branch));
+    }
+
+    private Optional<MainlineStatus> readMainline(String queue) {
+        return Optional.ofNullable(client.forQueue(queue).getQueueSummary().mainline());
+    }
+
+    private List<String> listQueueNames() {
+        return client.getQueues().listQueues().queues().stream()
+                .map(QueueDetail::name)
+                .toList();
+    }
+}

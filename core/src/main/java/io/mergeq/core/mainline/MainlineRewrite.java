@@ -1,4 +1,0 @@
-package io.mergeq.core.mainline;
-
-/** A push that removed {@code oldCommit} from the mainline. */
-public record MainlineRewrite(String oldCommit, String commit, long detectedAtMs) {}

@@ -1,0 +1,28 @@
+package io.mergeq.core.model;
+
+/**
+ * What one queue knows about its branches on the team's CI.
+ *
+ * @param pushCount the {@link CiBranch#pushNumber} of the latest recorded branches
+ * @param checks the configured checks that a leader last recorded
+ */
+public record CiLedger(Adoption adoption, long pushCount, CiChecks checks) {
+    public static final CiLedger INITIAL = new CiLedger(Adoption.PENDING, 0, CiChecks.NONE);
+
+    /** Whether the branches that existed before this epoch have been charged. No branch is recorded until then. */
+    public enum Adoption {
+        /** The queue did not use the CI when the epoch began. */
+        PENDING,
+        /** Lost entries may have started runs, so no queue funds anything. */
+        BLOCKING,
+        DONE
+    }
+
+    public CiLedger withAdoption(Adoption newAdoption) {
+        return new CiLedger(newAdoption, pushCount, checks);
+    }
+
+    public CiLedger withChecks(CiChecks newChecks) {
+        return new CiLedger(adoption, pushCount, newChecks);
+    }
+}

@@ -1,8 +1,0 @@
-package io.mergeq.core.queue;
-
-/** The state in which a change ends. A change enters exactly one, exactly once. */
-public enum FinalState {
-    LANDED,
-    FAILED,
-    CANCELLED
-}

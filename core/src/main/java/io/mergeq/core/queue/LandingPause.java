@@ -1,8 +1,0 @@
-package io.mergeq.core.queue;
-
-/**
- * An operator's request that nothing lands. Builds continue.
- *
- * @param allowUrgent whether urgent changes and their stack ancestors still land
- */
-public record LandingPause(String actor, String reason, long pausedAtMs, boolean allowUrgent) {}

@@ -1,0 +1,27 @@
+package io.mergeq.core.snapshot;
+
+import io.mergeq.core.model.RemovedQueueLosses;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.ControlRequests;
+import java.util.List;
+
+/**
+ * An immutable copy of the replicated state, without the {@link ChangeHistory}. {@code ClusterState} documents the fields.
+ *
+ * @param queues the default queue, and then the others in order of their names
+ */
+public record ClusterSnapshot(
+        int rulesVersion,
+        boolean initialized,
+        long epoch,
+        ControlRequests controls,
+        long timeMs,
+        long nextSequence,
+        long nextBuildId,
+        int budget,
+        List<WorkerSession> sessions,
+        List<SessionId> closedSessions,
+        List<String> drainedWorkers,
+        List<RemovedQueueLosses> removedQueueLosses,
+        List<QueueSnapshot> queues) {}

@@ -1,0 +1,70 @@
+# Returning to the order of acceptance
+
+## Problem
+
+Every release appended the change to the queue, so a change that an outage, a frozen remote or a container had displaced lost its conflicts with
+later changes. Testers reported two paths. Reading every caller of `holdChange` gave more: the requeue in a freeze, force-pushes, widened targets,
+and the children and dependents that wait behind any of those. `RetryOrder` covered one race, and only for retried changes.
+
+## Design
+
+A change has a current and an original index (`QueuePosition`), and its rank no longer follows from its sequence. A release still gives it a new sequence,
+so old builds never count as including it. `QueueOrder` then moves it back with the existing move, and the checkers needed no new event.
+
+Returning is not enough, because the later change can pass before the check that ends the hold. `core` therefore blocks every change behind a conflicting one
+that the mainline has displaced, and the leader lifts that block (`DecideOvertaking`):
+
+| The later change | It may land once |
+| --- | --- |
+| affects a target of the fault | a check has failed that began after its pass, so it is the fix |
+| affects none | any build has passed between a held change's failure and a failed check, so the fault is no total outage; or a check that was funded after its own build has failed; or two build durations have passed |
+| passed before the fault was known | it has been built again, unless the fault is known to spare it |
+
+A requeued change keeps its pass, and may be the only member of an intent although later changes precede it. It moves back only if that push succeeds.
+
+| Option | Result |
+| --- | --- |
+| Keep the sequence at a release | Not built. Refuted builds would include the change again, and the planner's evidence with them |
+| Retry a held change at its original index | Not built. Four retries run at any time, so a fix behind them would never be without dependencies |
+| Restore the order before each retry of a requeued change | Not built. Both moves refute builds, every 15 s for the whole freeze |
+| Stack the successor of a container on the contained change, as the report proposed | Not built. It fails with that change even if it repairs it, and cannot be stacked on two. The contained change is released instead, and the [container is rebased](bug-verdict-contained-fix-never-lands.md) |
+| Give the successor the index of the contained change | Not built. Its new commits would win conflicts with earlier changes |
+| Return a suspect too | Not built. The changes that it blocked have landed by then, which is the purpose of that hold |
+
+## What the property test found
+
+`QueueOrderTest` draws outages, force-pushes, new edges, freezes with requeues, pauses, new leaders, cancellations and resubmitted containers.
+Under rules version 4 it fails on 14 of its 40 seeds.
+With the design above, 7 of 400 seeds still reversed a conflict, all through the hold of a sound suspect: the stall had made every change late, and lateness is what
+allows that hold. Without the time of stalls (`StallHistory`), 2 of 400 remain. Both are suspects in a small farm's backlog, which the test exempts.
+
+The contained change of a superseded container was at first held again, because a retry put it behind that container. It now waits only for an earlier container.
+
+## Cost
+
+`late-outage`, in which nothing is held, gives the same figures as before on seeds 1 to 4. `incidents` has a 30-minute breakage of one target.
+Its p99 in minutes:
+
+| Variant | Seeds 1 to 4 | Seeds 5 to 8 |
+| --- | --- | --- |
+| Release 0.5 | 65, 78, 69, 74 | 65, 74, 66, 66 |
+| Full return; every pass from before the fault is built again | 121, 89, 87, 76 | |
+| Full return; those passes stay if the fault spares other targets | 144, 89, 86, 76 | |
+| At the repair, hold every change on the broken targets and append them all ([patch](order-hold-all-affected.patch) on 08fd43e3) | 84, 102, 86, 73 | 75, 87 |
+| Return only ahead of the first later change on the broken targets | 117, 83, 75, 77 | 72, 75, 75, 94 |
+| The same, and a long queue holds nothing for three build durations (chosen) | 74, 75, 75, 75 | 66, 67, 68, 69 |
+
+Only about five changes are held, but they are wide, and hundreds of passes lack them. My first guess, that the 51 repeated builds were the cause, was wrong.
+Appending everything held 81 more changes on seed 2, and reordered changes that nothing had displaced. The shorter return gives up only what the breakage had already
+given up: a change that the fault spares may land first. It still cost 20%, because a later change on the broken target cannot land until the held one has been built.
+
+A hold used to be free, and now costs about three build durations in a long queue. So the leader waits that long before it pays, unless a push caused the breakage. The builds that
+include the failing change then stay valid, and the mean p99 is 71.1 against 69.7 minutes. That delay covers this profile's breakage, so a longer one pays both: with `--breakage-duration-s 6000`, p99 on seeds 1 to 3 is 209, 132 and 159 minutes, against 115, 137 and 129 in release 0.5. The options under "Not built" aim at that.
+
+A widened change now keeps its position, so all later changes are built again. After a switch of the target command that would happen once for each pending change, so
+`TargetWidening` widens all of them the third time.
+
+## Not built
+
+- Returning the held changes as soon as a check outlasts the failed ones, about 15 minutes before it passes on `incidents`.
+- Leaving a released change at the end, and returning it only if it fails there. Later changes would wait for its build, but keep their passes.

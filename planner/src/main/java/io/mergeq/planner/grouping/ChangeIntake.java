@@ -1,0 +1,219 @@
+package io.mergeq.planner.grouping;
+
+import io.mergeq.core.command.Command;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.Priority;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.TargetQueue;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds each change that enters the queue without the policy's proposal, and lets the oldest held ones into the model. The model's size
+ * follows the number of slots, so that the cost of a round does not grow with the backlog.
+ */
+final class ChangeIntake {
+    private static final int MODELED_CHANGES_PER_SLOT = 12;
+    private static final int MIN_MODEL_LIMIT = 200;
+    private static final int MAX_TARGET_DEPTH = 1_000;
+
+    // Bounds on the work of one call of fillModel.
+    private static final int MAX_ADDED_COUNT = 500;
+    private static final int MAX_EXAMINED_COUNT = 20_000;
+
+    private final ChangeModel model;
+    private final QueueView queue;
+    private final GroupOrder order;
+
+    /** At least the changes in the queue that have no group, and those that are held only for their parent. */
+    private final Set<ChangeId> arrivedIds = new LinkedHashSet<>();
+
+    /** At least the changes that are held for their verification and are not modelled. */
+    private final Set<PendingChange> waitingChanges = new TreeSet<>(
+            Comparator.comparing((PendingChange change) -> change.getSpec().priority() == Priority.LOW)
+                    .thenComparing(PendingChange.ACCEPTANCE_ORDER));
+
+    private final Set<ChangeId> urgentIds = new LinkedHashSet<>();
+
+    /** The urgent changes and their stack ancestors. */
+    private final Set<PendingChange> urgentStacks = new HashSet<>();
+
+    ChangeIntake(ChangeModel model, GroupOrder order) {
+        this.model = model;
+        this.queue = model.queue;
+        this.order = order;
+    }
+
+    /** Records that the position or the urgency of the undecided {@code change} may be new. */
+    void observeChange(PendingChange change) {
+        if (change.getHoldReason() == HoldReason.UNVERIFIED) {
+            arrivedIds.remove(change.getId());
+            if (model.findChange(change.getId()) == null) {
+                waitingChanges.add(change);
+            }
+        } else {
+            arrivedIds.add(change.getId());
+        }
+        if (change.isUrgent()) {
+            urgentIds.add(change.getId());
+        }
+    }
+
+    void removeChange(ChangeId id) {
+        arrivedIds.remove(id);
+
+        urgentIds.remove(id);
+    }
+
+    /** A change that is retried during a fault of the mainline may be its fix, which only a build in the queue can show. */
+    boolean canHoldChange(PendingChange change) {
+        return !urgentStacks.contains(change)
+                && !change.isPrioritized()
+                && !queue.getMainline().isLanding(change.getId())
+                && !(change.getHoldHistory().retryCount() > 0
+                        && queue.getAttribution()
+                                .hasMainlineFaultOn(change.getSpec().targets()));
+    }
+
+    /**
+     * Proposes the holds of the new changes, and the releases of the urgent ones. A change that stays in the queue becomes a group.
+     *
+     * @param holdsArrivals false while the overload ends
+     */
+    void proposeCommands(boolean holdsArrivals, List<Command> commands) {
+        releaseUrgentChanges(commands);
+        Set<PendingChange> heldChanges = new LinkedHashSet<>();
+        for (ChangeId id : arrivedIds) {
+            PendingChange change = queue.findUndecidedChange(id);
+            if (change != null && needsHold(change, holdsArrivals)) {
+                heldChanges.add(change);
+            }
+        }
+        removeOvertakenChanges(heldChanges);
+        for (Iterator<ChangeId> ids = arrivedIds.iterator(); ids.hasNext(); ) {
+            PendingChange change = queue.findUndecidedChange(ids.next());
+            if (heldChanges.contains(change)) {
+                // It stays, because the command may be dropped.
+                continue;
+            }
+            ids.remove();
+            if (change != null && change.getHoldReason() == null && model.getOrAddChange(change).group == null) {
+                order.createGroup(List.of(model.getOrAddChange(change)));
+            }
+        }
+        List<ChangeId> heldIds = heldChanges.stream().map(PendingChange::getId).toList();
+        if (!heldIds.isEmpty()) {
+            commands.add(new Command.HoldChanges(heldIds, HoldReason.UNVERIFIED));
+        }
+    }
+
+    /** Returns whether changes remain that a later call would add. */
+    boolean fillModel(int capacity) {
+        int freeCount = Math.max(MIN_MODEL_LIMIT, MODELED_CHANGES_PER_SLOT * capacity)
+                - model.getChanges().size();
+        int addedCount = 0;
+        Iterator<PendingChange> changes = waitingChanges.iterator();
+        for (int index = 0;
+                index < MAX_EXAMINED_COUNT && addedCount < Math.min(freeCount, MAX_ADDED_COUNT) && changes.hasNext();
+                index++) {
+            PendingChange change = changes.next();
+            if (queue.findUndecidedChange(change.getId()) == null || change.getHoldReason() != HoldReason.UNVERIFIED) {
+                changes.remove();
+            } else if (model.getMaxDepth(change.getSpec()) < MAX_TARGET_DEPTH) {
+                model.getOrAddChange(change);
+                addedCount++;
+                changes.remove();
+            }
+        }
+        return addedCount == MAX_ADDED_COUNT;
+    }
+
+    private boolean needsHold(PendingChange change, boolean holdsArrivals) {
+        if (change.getHoldReason() != null) {
+            return change.getHoldReason() == HoldReason.PARENT_HELD
+                    && isBelowUnverifiedChange(change)
+                    && canHoldChange(change);
+        }
+        ModeledChange modeled = model.findChange(change.getId());
+        return (modeled == null || modeled.group == null)
+                && !change.isFailureDeferred()
+                && canHoldChange(change)
+                && (holdsArrivals
+                        || !waitingChanges.isEmpty()
+                        || AcceptanceOrder.overtakesNeighbor(model, model.getOrAddChange(change)));
+    }
+
+    /** Keeps a change in the queue if its hold would let a later one overtake it, such as one with a build from before the overload. */
+    private void removeOvertakenChanges(Set<PendingChange> heldChanges) {
+        List<PendingChange> changes = heldChanges.stream()
+                .filter(change -> change.getHoldReason() == null)
+                .sorted(PendingChange.QUEUE_ORDER.reversed())
+                .toList();
+        for (PendingChange change : changes) {
+            if (change.getConflictQueues().stream()
+                    .anyMatch(targetQueue -> isFollowedByLaterChange(change, targetQueue, heldChanges))) {
+                heldChanges.remove(change);
+            }
+        }
+    }
+
+    /** The changes behind {@code change} have been examined, so the nearest one decides. */
+    private static boolean isFollowedByLaterChange(
+            PendingChange change, TargetQueue targetQueue, Set<PendingChange> heldChanges) {
+        for (PendingChange next : targetQueue.getChangesBehind(change)) {
+            if (!heldChanges.contains(next) && PendingChange.ACCEPTANCE_ORDER.compare(change, next) < 0) {
+                return true;
+            } else if (!change.getSpec().affectsAllTargets()) {
+                return false;
+            }
+        }
+        return false;
+    }
+
+    private boolean isBelowUnverifiedChange(PendingChange change) {
+        PendingChange ancestor = change;
+        while (ancestor != null && ancestor.getHoldReason() == HoldReason.PARENT_HELD) {
+            ancestor = findParent(ancestor);
+        }
+        return ancestor != null && ancestor.getHoldReason() == HoldReason.UNVERIFIED;
+    }
+
+    private void releaseUrgentChanges(List<Command> commands) {
+        urgentStacks.clear();
+        List<ChangeId> releasedIds = new ArrayList<>();
+        for (Iterator<ChangeId> ids = urgentIds.iterator(); ids.hasNext(); ) {
+            PendingChange change = queue.findUndecidedChange(ids.next());
+            if (change == null || !change.isUrgent()) {
+                ids.remove();
+                continue;
+            }
+            List<ChangeId> stackIds = new ArrayList<>();
+            for (; change != null && urgentStacks.add(change); change = findParent(change)) {
+                if (change.getHoldReason() == HoldReason.UNVERIFIED) {
+                    stackIds.add(change.getId());
+                } else if (change.getHoldReason() != null && change.getHoldReason() != HoldReason.PARENT_HELD) {
+                    // Its descendants cannot be released before it.
+                    stackIds.clear();
+                }
+            }
+            releasedIds.addAll(stackIds);
+        }
+        if (!releasedIds.isEmpty()) {
+            commands.add(new Command.ReleaseChanges(releasedIds));
+        }
+    }
+
+    private @Nullable PendingChange findParent(PendingChange change) {
+        ChangeId parentId = change.getSpec().parent();
+        return parentId == null ? null : queue.findUndecidedChange(parentId);
+    }
+}

@@ -1,0 +1,162 @@
+package io.mergeq.planner.grouping;
+
+import io.mergeq.core.state.AttributionView;
+import io.mergeq.core.state.GroupRules;
+import io.mergeq.core.state.PendingChange;
+
+/** Derives the risks and the weight of each change from the posteriors, and says what a change needs next. */
+final class ChangeRisks {
+    /** A change is failed only if it is at least this likely to be unable to land. */
+    private static final double MIN_FAILURE_RISK = 0.985;
+
+    /** After this many failed builds in a row, a change gets builds of its own in the queue, whatever its blame. */
+    private static final int MAX_FAILURE_COUNT = 8;
+
+    /** A change with this many lost builds in a row may kill its workers. */
+    private static final int MAX_LOST_BUILD_COUNT = 2;
+
+    /** A group that keeps failing is split even if no member stands out, because its cause may lie outside the model. */
+    private static final int MAX_FRONT_FAILURE_COUNT = 4;
+
+    private static final double MIN_RISK = 1e-5;
+    private static final double MAX_RISK = 0.9999;
+    private static final double MAX_VERIFIED_RISK = 0.08;
+    private static final double MAX_CONFLICT_RISK = 0.5;
+    private static final double URGENT_WEIGHT = 1e4;
+    private static final double UNTRIED_FIX_WEIGHT = 1e2;
+
+    /** In build durations. */
+    private static final double WEIGHING_PERIOD = 0.1;
+
+    private ChangeRisks() {}
+
+    static void updateRisks(ChangeModel model) {
+        AttributionView attribution = model.queue.getAttribution();
+        for (ModeledChange change : model.getChanges()) {
+            if (model.nowMs >= change.nextWeighingAtMs) {
+                updateWeight(model, change);
+            }
+            ModeledChange parent = change.getParent();
+            change.isBuildable =
+                    (change.isQueued || change.isHeldForVerification()) && (parent == null || parent.isBuildable);
+            change.hasMainlineFault = attribution.getMainlineFault() != null
+                    && change.lastPassFundedAtMs
+                            < attribution.getMainlineFault().sinceMs()
+                    && attribution.hasMainlineFaultOn(change.spec.targets());
+            change.defectRisk = change.defectPrior * change.unclearedCount / change.targets.length;
+            if (change.isConflictRiskOutdated) {
+                updateConflictRisk(model, change);
+            }
+            double priorRisk = change.defectRisk + change.conflictRisk + change.cancelRisk;
+            change.ownRisk = change.hasMergeFailure
+                    ? MAX_RISK
+                    : Math.max(MIN_RISK, Math.min(MAX_RISK, 1 - (1 - priorRisk) * (1 - change.blame)));
+            change.stackRisk = 1 - (1 - change.ownRisk) * (parent == null ? 1 : 1 - parent.stackRisk);
+            change.hazard = ModeledChange.toHazard(change.ownRisk);
+            change.keepsOrder = AcceptanceOrder.keepsOrder(model, change);
+            change.awaitsAdmission = !change.isQueuedForLanding();
+        }
+    }
+
+    /** Sums the risks of the untested conflicts with the changes that land before {@code change}, or may do so. */
+    static void updateConflictRisk(ChangeModel model, ModeledChange change) {
+        change.pairs.removeIf(pair -> pair.isTested || pair.getPartner(change).isRejected());
+        double risk = 0;
+        for (ChangePair pair : change.pairs) {
+            ModeledChange partner = pair.getPartner(change);
+            if (change.isQueuedForLanding()
+                    ? AcceptanceOrder.landsFirst(partner, change)
+                    : partner.isLanded() || !partner.awaitsAdmission) {
+                risk += pair.getConflictRisk();
+            } else if (!change.isQueued && partner == pair.earlier) {
+                risk += pair.getConflictRisk() * model.parameters.heldPartnerShare * (1 - partner.blame);
+            }
+        }
+        change.conflictRisk = Math.min(MAX_CONFLICT_RISK, risk);
+        change.isConflictRiskOutdated = false;
+    }
+
+    /** Returns the risk that a passed probe would remove. */
+    static double getTestRisk(ChangeModel model, ModeledChange change) {
+        return change.defectRisk + change.blame + model.parameters.conflictTestShare * change.conflictRisk;
+    }
+
+    static boolean isVerified(ChangeModel model, ModeledChange change) {
+        return getTestRisk(model, change) < change.verifiedRisk;
+    }
+
+    /** Returns whether {@code change} is to fail, if it is at least {@code minRisk} likely to be unable to land. */
+    static boolean needsVerdict(ModeledChange change, double minRisk) {
+        return !change.hasMainlineFault
+                && (change.failureRisk > minRisk || change.hasMergeFailure || change.failureCount >= MAX_FAILURE_COUNT);
+    }
+
+    /** Returns whether the model has no need of further failures of {@code change}. Those that the rules count must still match. */
+    static boolean isCertainToFail(ModeledChange change) {
+        return change.blame > MIN_FAILURE_RISK && change.failureRisk > change.blame / 2;
+    }
+
+    /** Returns whether {@code change} is left to the rules for lost builds, which count only its own builds in the queue. */
+    static boolean isLosingBuilds(ModeledChange change) {
+        return change.lostBuildCount >= MAX_LOST_BUILD_COUNT;
+    }
+
+    /**
+     * Returns whether the next probe of {@code change} must have only its stack. It may be the fix of the mainline, and while that is broken, no
+     * failure shows that another change in the probe is defective. Such probes follow 2, 4, 8 and so on failures.
+     */
+    static boolean needsIsolatedProbe(ModeledChange change) {
+        return change.hasMainlineFault
+                && change.totalFailureCount > 1
+                && Integer.bitCount(change.totalFailureCount) == 1;
+    }
+
+    /**
+     * Returns the weight of {@code change} as the reason for a probe. On a broken mainline, the oldest changes would repeat theirs in every
+     * slot and never leave one to the fix. So there an untried change comes first, and the others take turns.
+     */
+    static double computeProbeWeight(ChangeModel model, ModeledChange change) {
+        if (!change.hasMainlineFault) {
+            return change.weight;
+        }
+        return change.totalFailureCount == 0
+                ? change.weight + UNTRIED_FIX_WEIGHT
+                : computeAgeWeight(model, model.getElapsed(change.lastFailureAtMs));
+    }
+
+    /** Returns whether {@code change} may share a probe with others. */
+    static boolean canShareProbe(ModeledChange change) {
+        return change.isBuildable && !isLosingBuilds(change) && !change.hadMergeFailure;
+    }
+
+    /** Returns whether {@code change} may share a build that lands it. */
+    static boolean isGroupable(ModeledChange change) {
+        PendingChange pending = change.getPending();
+        return change.attempt == null
+                && change.frontFailureCount < MAX_FRONT_FAILURE_COUNT
+                && !isLosingBuilds(change)
+                && GroupRules.isGroupable(pending)
+                && pending.getHoldHistory().separableContainers().isEmpty();
+    }
+
+    private static double computeAgeWeight(ChangeModel model, double age) {
+        return Math.pow((age + 1) / model.getTypicalLatency(), model.parameters.ageExponent);
+    }
+
+    private static void updateWeight(ChangeModel model, ModeledChange change) {
+        GroupingParameters parameters = model.parameters;
+        double age = model.getElapsed(change.waitingSinceMs);
+        change.nextWeighingAtMs = model.nowMs + model.toMs(WEIGHING_PERIOD);
+        change.weight = computeAgeWeight(model, age)
+                + (change.getPending().isUrgent() || change.getPending().isPrioritized() ? URGENT_WEIGHT : 0);
+        change.ageFactor = Math.min(
+                parameters.maxAgeFactor, 1 + age / Math.max(1, model.getTypicalLatency() * parameters.ageScale));
+        change.verifiedRisk = Math.min(
+                MAX_VERIFIED_RISK,
+                parameters.verifiedRisk * Math.pow(change.ageFactor, parameters.verifiedAgeExponent));
+        change.cancelRisk = model.priors.getCancelProbability((double) Math.max(0, model.nowMs - change.acceptedAtMs));
+        change.conflictPrior = model.rates.computeConflictPrior(change);
+        change.isConflictRiskOutdated = true;
+        change.listNeighbors();
+    }
+}

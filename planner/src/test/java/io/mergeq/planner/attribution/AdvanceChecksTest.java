@@ -1,0 +1,80 @@
+package io.mergeq.planner.attribution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.state.QueueView;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AdvanceChecksTest {
+    private static final SessionId SESSION = new SessionId("session");
+    private static final long BUILD_DURATION_MS = 100_000;
+
+    private final QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory());
+    private final QueueView queue = machine.getView();
+    private final FailureAttribution attribution = new FailureAttribution(queue);
+    private long nowMs;
+
+    @ParameterizedTest
+    @CsvSource({"100000,true", "200000,false"})
+    void nextCheckRepeatsTheTargetsOfABuildThatMayOutlastThePrevious(long checkDurationMs, boolean expected) {
+        applyCommand(new Command.InitializeQueue(800));
+        applyCommand(new Command.OpenSession(SESSION, "worker", 800));
+        BuildId earlier = startChange("earlier");
+        applyCommand(new AttributionCommand.FundCheck(
+                AttributionCheck.Purpose.PERIODIC, List.of("earlier"), new ChangeId("earlier"), SESSION, null));
+        BuildId check = new BuildId(queue.getLastBuildId());
+        passBuildAt(earlier, BUILD_DURATION_MS);
+        passBuildAt(check, checkDurationMs);
+        startChange("first");
+        assertThat(fundPlannedCheck()).containsExactly("first");
+
+        nowMs += BUILD_DURATION_MS / 5;
+        startChange("second");
+
+        assertThat(fundPlannedCheck()).isEqualTo(expected ? List.of("first", "second") : List.of("second"));
+    }
+
+    /** Submits a change whose only target is {@code id}, and funds its build. */
+    private BuildId startChange(String id) {
+        ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", List.of(id), 1, null);
+        applyCommand(new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "author", id)));
+        applyCommand(new Command.FundBuild(spec.id(), BuildKind.SPECULATIVE, List.of()));
+        return new BuildId(queue.getLastBuildId());
+    }
+
+    private void passBuildAt(BuildId build, long timeMs) {
+        nowMs = timeMs;
+        applyCommand(new Command.FinishBuild(build, SESSION, BuildReport.of(BuildResult.PASSED)));
+    }
+
+    /** Applies one round, and returns the targets of the build that it has funded last. */
+    private List<String> fundPlannedCheck() {
+        attribution.planRound(nowMs).forEach(this::applyCommand);
+        return queue.getLedger()
+                .findChargedBuild(new BuildId(queue.getLastBuildId()))
+                .getTargets();
+    }
+
+    private void applyCommand(Command command) {
+        Transition transition = machine.applyCommand(nowMs, command);
+        assertThat(transition.rejection()).isNull();
+        attribution.observeTransition(transition);
+    }
+}

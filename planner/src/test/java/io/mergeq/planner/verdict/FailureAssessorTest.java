@@ -1,0 +1,328 @@
+package io.mergeq.planner.verdict;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
+import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.AttributionCheck.Purpose;
+import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.InMemoryChangeHistory;
+import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.SessionId;
+import io.mergeq.core.model.Submission;
+import io.mergeq.core.model.TestResults;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FailureAssessorTest {
+    private static final SessionId SESSION = new SessionId("worker");
+    private static final long BUILD_DURATION_MS = 600_000;
+
+    private final QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory());
+    private final QueueView queue = machine.getView();
+    private final FailureAssessor assessor = new FailureAssessor(queue);
+    private long nowMs;
+
+    FailureAssessorTest() {
+        applyCommand(new Command.InitializeQueue(100));
+        applyCommand(new Command.OpenSession(SESSION, "worker", 100));
+        BuildId earlier = fundIndependentBuild();
+        nowMs += BUILD_DURATION_MS;
+        finishBuilds(BuildResult.PASSED, earlier);
+        submitChange("dependency", "t");
+        submitChange("head", "t");
+    }
+
+    @Test
+    void failureWithADependencyThatDoesNotLandIsNoSecondFailure() {
+        finishBuilds(BuildResult.FAILED, fundBuild(BuildKind.SPECULATIVE));
+
+        assertThat(countMissingFailures("dependency")).isEqualTo(2);
+    }
+
+    @Test
+    void failureWithoutADependencyThatLandsIsASecondFailure() {
+        finishBuilds(BuildResult.FAILED, fundBuild(BuildKind.SPECULATIVE, "dependency"));
+
+        assertThat(countMissingFailures()).isEqualTo(1);
+    }
+
+    @Test
+    void idleQueueNeedsAFailureAfterTheCheckWhichTheVerdictThenAccepts() {
+        finishBuilds(
+                BuildResult.FAILED,
+                fundBuild(BuildKind.SPECULATIVE, "dependency"),
+                fundBuild(BuildKind.HEDGE, "dependency"));
+        assertThat(countMissingFailures("dependency")).as("before a check").isZero();
+        finishBuilds(BuildResult.PASSED, fundCheck());
+        assertThat(countMissingFailures("dependency")).isEqualTo(1);
+
+        finishBuilds(BuildResult.FAILED, fundBuild(BuildKind.SPECULATIVE, "dependency"));
+
+        assertThat(countMissingFailures("dependency")).isZero();
+        assertThat(isConfirmed()).isFalse();
+        applyCommand(new Command.CancelChange(new ChangeId("dependency"), "author", true));
+        assertThat(isConfirmed()).isTrue();
+    }
+
+    @Test
+    void passesAroundAFailureReplaceTheThirdBuildHoweverLongTheChangeWaits() {
+        BuildId before = fundIndependentBuild();
+        BuildId first = fundBuild(BuildKind.SPECULATIVE, "dependency");
+        BuildId second = fundBuild(BuildKind.HEDGE, "dependency");
+        nowMs += 20_000;
+        BuildId after = fundIndependentBuild();
+        BuildId check = fundCheck();
+        finishBuilds(BuildResult.FAILED, first, second);
+        assertThat(countMissingFailures("dependency"))
+                .as("while the other builds run")
+                .isZero();
+        nowMs += BUILD_DURATION_MS;
+        finishBuilds(BuildResult.PASSED, before, after, check);
+
+        for (int index = 0; index < 3_000; index++) {
+            finishBuilds(BuildResult.PASSED, fundIndependentBuild());
+        }
+
+        assertThat(countMissingFailures("dependency")).isZero();
+        applyCommand(new Command.CancelChange(new ChangeId("dependency"), "author", true));
+        assertThat(isConfirmed()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"first,expected 1,true", "first,connection refused,false", "second,expected 1,false"})
+    void failureOfARefutedBuildRepeatsOnlyTheSameTestAndMessage(String name, String message, boolean expected) {
+        lengthenQueue("t");
+        BuildId refuted = fundBuild(BuildKind.SPECULATIVE);
+        failTest(refuted, new FailedTest("t", name, message));
+        applyCommand(new Command.CancelChange(new ChangeId("dependency"), "author", true));
+        finishBuilds(BuildResult.PASSED, fundCheck());
+
+        failTest(fundBuild(BuildKind.SPECULATIVE), new FailedTest("t", "first", "expected 1"));
+
+        assertThat(isConfirmed()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"first,true", "second,false"})
+    void secondFailureMustNameATestOfTheFirst(String name, boolean expected) {
+        lengthenQueue("t");
+        applyCommand(new Command.CancelChange(new ChangeId("dependency"), "author", true));
+        failTest(fundBuild(BuildKind.SPECULATIVE), new FailedTest("t", "first", "took 7 s"));
+        finishBuilds(BuildResult.PASSED, fundCheck());
+
+        failTest(fundBuild(BuildKind.SPECULATIVE), new FailedTest("t", name, "took 8 s"));
+
+        assertThat(isConfirmed()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"t,2", "unrelated,3", ",6"})
+    void testWithoutAHistoryNeedsMoreFailuresIfFewerChangesWait(String laterTarget, int expectedCount) {
+        if (laterTarget != null) {
+            lengthenQueue(laterTarget);
+        }
+
+        assertThat(countFailuresUntilVerdict(new FailedTest("t", "first", ""))).isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"flaky,false,11", "other,false,2", "other,true,11", "'',false,2"})
+    void knownFlakyTestNeedsMoreFailuresUnlessAnotherCauseCounts(
+            String otherTest, boolean isQuarantined, int expectedCount) {
+        FailedTest flaky = new FailedTest("t", "flaky", "");
+        landDependencyAfterFlake(flaky);
+        lengthenQueue("t");
+        if (isQuarantined) {
+            applyCommand(new Control.QuarantineTest(otherTest, Long.MAX_VALUE, "", "admin"));
+        }
+
+        assertThat(countFailuresUntilVerdict(flaky, new FailedTest("t", otherTest, "")))
+                .isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"timeout,true", "expected 1,false"})
+    void failuresOfDependentsWithTheSameMessageReplaceFurtherBuilds(String message, boolean expected) {
+        applyCommand(new Command.CancelChange(new ChangeId("dependency"), "author", true));
+        for (int index = 0; index < 4; index++) {
+            submitChange("later" + index, "t");
+            failTest(
+                    applyFunding(
+                            new Command.FundBuild(new ChangeId("later" + index), BuildKind.SPECULATIVE, List.of())),
+                    new FailedTest("t", "first", message));
+        }
+
+        int count = countFailuresUntilVerdict(new FailedTest("t", "first", "timeout"));
+
+        assertThat(count == 2)
+                .as("two own failures suffice, and %d were needed", count)
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void forecastOmitsTheFailureOfADependentThatMayFailFirst() {
+        FailedTest test = new FailedTest("t", "first", "");
+        submitChange("dependent", "t");
+        failTest(
+                applyFunding(new Command.FundBuild(new ChangeId("dependent"), BuildKind.SPECULATIVE, List.of())), test);
+
+        assertThat(assessor.createForecast(getChange("head"), test, dependent -> true)
+                        .countMissingFailures(List.of()))
+                .isEqualTo(1);
+        assertThat(assessor.createForecast(getChange("head"), test, dependent -> false)
+                        .countMissingFailures(List.of()))
+                .isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,flaky,11", "false,flaky,12", "true,other,2"})
+    void flakesDoNotRepeatTheSingleFailureOfAnotherTest(
+            boolean hasFirstBuildFlaked, String laterTest, int expectedCount) {
+        FailedTest flaky = new FailedTest("t", "flaky", "");
+        FailedTest other = new FailedTest("t", "other", "");
+        landDependencyAfterFlake(flaky);
+        lengthenQueue("t");
+        failTest(fundBuild(BuildKind.SPECULATIVE), other, hasFirstBuildFlaked ? flaky : other);
+        finishBuilds(BuildResult.PASSED, fundCheck());
+
+        int count = 1;
+        for (; count < 100 && !isConfirmed(); count++) {
+            failTest(fundBuild(BuildKind.SPECULATIVE), new FailedTest("t", laterTest, ""));
+            finishBuilds(BuildResult.PASSED, fundCheck());
+        }
+
+        assertThat(count).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void newLeaderContinuesWithTheDurationOfRecentPasses() {
+        assertThat(new FailureAssessor(queue).getPasses().getMeanDurationMs())
+                .isEqualTo(assessor.getPasses().getMeanDurationMs())
+                .isGreaterThanOrEqualTo(BUILD_DURATION_MS);
+    }
+
+    @Test
+    void speculationStopsAfterFiveIncidentsHoweverManyBuildsEachLoses() {
+        List<Boolean> isStopped = new ArrayList<>();
+        for (int incident = 0; incident < 5; incident++) {
+            List<BuildId> builds = new ArrayList<>();
+            for (String[] omitted : List.of(new String[0], new String[] {"dependency"})) {
+                builds.add(fundBuild(BuildKind.SPECULATIVE, omitted));
+                for (int index = 0; index < BuildKind.MAX_HEDGES; index++) {
+                    builds.add(fundBuild(BuildKind.HEDGE, omitted));
+                }
+            }
+            finishBuilds(BuildResult.LOST, builds.toArray(BuildId[]::new));
+            isStopped.add(LostBuilds.isRepeatedlyLost(getChange("head"), queue));
+        }
+
+        assertThat(isStopped).containsExactly(false, false, false, false, true);
+    }
+
+    private int countMissingFailures(String... omittedIds) {
+        return assessor.createForecast(getChange("head"))
+                .countMissingFailures(Stream.of(omittedIds).map(this::getChange).toList());
+    }
+
+    private void failTest(BuildId build, FailedTest... tests) {
+        applyCommand(new Command.FinishBuild(
+                build,
+                SESSION,
+                new BuildReport(BuildResult.FAILED, List.of(tests[0].target()), "")
+                        .withTestResults(new TestResults(List.of(tests), List.of(), false, true))));
+    }
+
+    private void landDependencyAfterFlake(FailedTest flaky) {
+        failTest(
+                applyFunding(new Command.FundBuild(new ChangeId("dependency"), BuildKind.SPECULATIVE, List.of())),
+                flaky);
+        finishBuilds(
+                BuildResult.PASSED,
+                applyFunding(new Command.FundBuild(new ChangeId("dependency"), BuildKind.SPECULATIVE, List.of())));
+    }
+
+    /** The failure of a test needs more repetitions if few changes wait for the verdict. */
+    private void lengthenQueue(String target) {
+        for (int index = 0; index < 10; index++) {
+            submitChange("later" + index, target);
+        }
+    }
+
+    private int countFailuresUntilVerdict(FailedTest... tests) {
+        if (getChange("dependency") != null) {
+            applyCommand(new Command.CancelChange(new ChangeId("dependency"), "author", true));
+        }
+        failTest(fundBuild(BuildKind.SPECULATIVE), tests);
+        finishBuilds(BuildResult.PASSED, fundCheck());
+        int count = 1;
+        for (; count < 100 && !isConfirmed(); count++) {
+            failTest(fundBuild(BuildKind.SPECULATIVE), tests);
+        }
+        return count;
+    }
+
+    private boolean isConfirmed() {
+        return assessor.getConfirmation(getChange("head")).isConfirmed();
+    }
+
+    private PendingChange getChange(String id) {
+        return queue.findPendingChange(new ChangeId(id));
+    }
+
+    private void submitChange(String id, String target) {
+        ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", List.of(target), 1, null);
+        applyCommand(new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "author", id)));
+    }
+
+    private BuildId fundIndependentBuild() {
+        String id = "independent-" + queue.getLastBuildId();
+        submitChange(id, id);
+        return applyFunding(new Command.FundBuild(new ChangeId(id), BuildKind.SPECULATIVE, List.of()));
+    }
+
+    private BuildId fundBuild(BuildKind kind, String... omittedIds) {
+        return applyFunding(new Command.FundBuild(
+                new ChangeId("head"),
+                kind,
+                Stream.of(omittedIds).map(ChangeId::new).toList()));
+    }
+
+    private BuildId fundCheck() {
+        return applyFunding(
+                new AttributionCommand.FundCheck(Purpose.BASELINE, List.of("t"), new ChangeId("head"), SESSION));
+    }
+
+    private BuildId applyFunding(Command command) {
+        applyCommand(command);
+        return new BuildId(queue.getLastBuildId());
+    }
+
+    private void finishBuilds(BuildResult result, BuildId... builds) {
+        BuildReport report = new BuildReport(result, result == BuildResult.FAILED ? List.of("t") : List.of(), "");
+        Stream.of(builds).forEach(build -> applyCommand(new Command.FinishBuild(build, SESSION, report)));
+    }
+
+    /** Each command takes one second. */
+    private void applyCommand(Command command) {
+        nowMs += 1_000;
+        Transition transition = machine.applyCommand(nowMs, command);
+        assertThat(transition.rejection()).isNull();
+        assessor.observeTransition(transition);
+    }
+}

@@ -1,0 +1,312 @@
+package io.mergeq.worker.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.mergeq.core.model.FailedTest;
+import io.mergeq.testreports.ReportDirectory;
+import io.mergeq.testreports.ReportLimits;
+import io.mergeq.testreports.ReportSummaries;
+import io.mergeq.testreports.TargetReport;
+import io.mergeq.testreports.TestOutcome;
+import io.mergeq.testreports.TestResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the recipes with the real tools, and reads their reports as a worker does. A test is skipped if its tool is not on the path. */
+class RecipeResultsIT {
+    private static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
+
+    @TempDir
+    Path project;
+
+    @TempDir
+    Path output;
+
+    private Path reportDirectory;
+    private List<String> quarantinedTests = List.of();
+
+    @BeforeEach
+    void requirePython() throws Exception {
+        reportDirectory = output;
+        assumeTrue(runShell("command -v python3") == 0, "python3 is not on PATH");
+    }
+
+    @Test
+    void recipesNameTestsAsTheWorkerDoes() throws Exception {
+        assertThat(runShell("cp -r '" + CHECKOUT + "/test-reports/src/test/resources/reports' ."))
+                .isZero();
+        writeFile("reports/unusual.xml", """
+                <testsuites><testsuite name=' outer '><testsuite name='inner'><error/>
+                <testcase name='tab&#9;escape&#27;raw\u0001 nbsp\u00a0\u2003'><failure/></testcase>
+                <testcase classname='same' name='same' status='fail'/>
+                <testcase classname='%s' name='%s'><failure/></testcase>
+                <testcase classname='a' name='%2$s'><failure/></testcase>
+                </testsuite></testsuite></testsuites>
+                """.formatted("c".repeat(600), "x" + "\ud83d\ude00".repeat(300)));
+        List<String> expectedNames = ReportSummaries.listFailedTests(readReports(project.resolve("reports"))).stream()
+                .map(FailedTest::name)
+                .toList();
+
+        assertThat(
+                        runShell(
+                                "PYTHONUTF8=1 PYTHONPATH='" + CHECKOUT
+                                        + "/recipes' python3 -c 'import junit_reports, pathlib\n"
+                                        + "for path in pathlib.Path().rglob(\"*.xml\"): print(*junit_reports.list_failed_tests(path), sep=\"\\n\")'"))
+                .isZero();
+
+        assertThat(readOutput().lines().filter(line -> !line.isEmpty()))
+                .hasSize(20)
+                .containsExactlyInAnyOrderElementsOf(expectedNames);
+    }
+
+    @Test
+    void mavenExcusesOnlyQuarantinedFailures() throws Exception {
+        List<String> modules = List.of("lib", "app", "defect", "crash", "invalid", "integration");
+        writeMavenRoot(modules);
+        writeMavenModule("lib", "CartTest", "");
+        writeMavenModule("defect", "CartTest", "@Test void real() { throw new Error(); }");
+        writeMavenModule("crash", "CartIT", "");
+        writeFile(
+                "crash/src/test/java/LastIT.java",
+                "class LastIT { @org.junit.jupiter.api.Test void a() { Runtime.getRuntime().halt(0); } }");
+        writeMavenModule("invalid", "CartTest", "not Java");
+        writeMavenModule("integration", "CartIT", "");
+        writeFile(
+                "app/pom.xml",
+                formatPom(
+                        "app",
+                        "<dependencies><dependency><groupId>example</groupId>"
+                                + "<artifactId>lib</artifactId><version>1</version></dependency></dependencies>"));
+
+        assertThat(runRecipe("maven.py build", 1, "app", "lib"))
+                .containsExactly("FAILED lib [CartTest#flaky]", "PASSED app []");
+        assertThat(runRecipe("maven.py build", 0, "app")).containsExactly("PASSED app []");
+        assertThat(readOutput()).doesNotContain("Running CartTest");
+
+        quarantinedTests = List.of("CartTest#flaky", "CartIT#flaky");
+        assertThat(runRecipe("maven.py build", 0, "lib", "integration"))
+                .containsExactly("PASSED integration [CartIT#flaky]", "PASSED lib [CartTest#flaky]");
+        assertThat(runRecipe("maven.py build", 1, "defect", "crash", "invalid", "app"))
+                // A crash may lose the report of an earlier class.
+                .map(line -> line.replace("crash [CartIT#flaky]", "crash []"))
+                .containsExactly(
+                        "FAILED defect [CartTest#flaky, CartTest#real]",
+                        "FAILED crash []",
+                        "FAILED invalid []",
+                        "PASSED app []");
+    }
+
+    @Test
+    void bazelExcusesOnlyQuarantinedFailures() throws Exception {
+        assumeTrue(runShell("command -v bazel") == 0, "bazel is not on PATH");
+        String bazel = readOutput().strip();
+        writeFile("WORKSPACE", "");
+        writeFile(
+                ".bazelrc",
+                "common --noenable_bzlmod --experimental_repository_disable_download\ntest --notest_keep_going\n");
+        writeFile("rules.bzl", """
+                def write_test(context):
+                    context.actions.write(context.outputs.executable, context.attr.script, is_executable = True)
+                script_test = rule(write_test, test = True, attrs = {"script": attr.string()})
+                def format_failures(*names):
+                    cases = "".join(["<testcase classname='Cart' name='%s'><failure/></testcase>" % name for name in names])
+                    return 'echo "<testsuite>%s</testsuite>" >$XML_OUTPUT_FILE; exit 1' % cases
+                """);
+        writeFile("BUILD", """
+                load('rules.bzl', 'format_failures', 'script_test')
+                script_test(name = 'passing', script = 'true')
+                script_test(name = 'flaky', script = format_failures('flaky'))
+                script_test(name = 'defect', script = format_failures('flaky', 'real'))
+                script_test(name = 'crash', shard_count = 2,
+                    script = 'touch $TEST_SHARD_STATUS_FILE; [ $TEST_SHARD_INDEX = 0 ] || kill -SEGV $$; ' + format_failures('flaky'))
+                filegroup(name = 'library')
+                filegroup(name = 'invalid', srcs = ['missing.c'])
+                """);
+        // The tools of conda-forge's Bazel run only in their default installation.
+        assertThat(runShell("bazel --batch --output_base='" + output + "/base' info install_base 2>/dev/null"))
+                .isZero();
+        writeProgram(
+                "bazel",
+                "exec '%s' --install_base='%s' --output_base='%s/base' --max_idle_secs=120 \"$@\""
+                        .formatted(bazel, readOutput().strip(), output));
+        try {
+            assertThat(runRecipe("bazel/build.sh", 3, "//:flaky", "//:library", "//:passing"))
+                    .containsExactly("FAILED //:flaky [Cart#flaky]", "PASSED //:library []", "PASSED //:passing []");
+
+            quarantinedTests = List.of("Cart#flaky");
+            assertThat(runRecipe("bazel/build.sh", 0, "//:flaky")).containsExactly("PASSED //:flaky [Cart#flaky]");
+            assertThat(runRecipe("bazel/build.sh", 3, "//:flaky", "//:defect", "//:crash"))
+                    .map(line -> line.replace("./", ""))
+                    .containsExactlyInAnyOrder(
+                            "PASSED //:flaky [Cart#flaky]",
+                            "FAILED //:defect [Cart#flaky, Cart#real]",
+                            "FAILED //:crash [Cart#flaky, crash_shard_2/2]");
+            assertThat(runRecipe("bazel/build.sh", 1, "//:flaky", "//:invalid"))
+                    .containsExactly("FAILED //:invalid []", "PASSED //:flaky [Cart#flaky]");
+        } finally {
+            runShell("bazel shutdown");
+        }
+    }
+
+    /** The program {@code jest} replays results that Jest 30.5.2 wrote, with their paths replaced and their stack traces shortened. */
+    @Test
+    void npmExcusesOnlyQuarantinedFailuresOfJest() throws Exception {
+        assumeTrue(runShell("command -v npm") == 0, "npm is not on PATH");
+        writeProgram(
+                "jest",
+                "for last; do :; done; sed \"s|/workspace|$PWD|\" '" + CHECKOUT
+                        + "/worker/src/test/resources/jest/'$1.json >\"${last#--outputFile=}\"; exit 1");
+        writeFile("package.json", "{\"workspaces\":[\"*\"]}");
+        Map<String, String> workspaces = Map.of(
+                "flaky", "'scripts':{'test':'true && jest flaky'}",
+                "teardown", "'scripts':{'test':'jest teardown'}",
+                "post", "'scripts':{'test':'jest flaky','posttest':'false'}",
+                "chain", "'scripts':{'test':'jest flaky --outputFile=$MERGEQ_TEST_REPORTS_DIRECTORY/a.json && true'}",
+                "invalid", "'scripts':{'build':'false'}",
+                "user", "'dependencies':{'invalid':'*'}");
+        for (Map.Entry<String, String> entry : workspaces.entrySet()) {
+            writeFile(
+                    entry.getKey() + "/package.json",
+                    ("{'version':'1.0.0','name':'" + entry.getKey() + "'," + entry.getValue() + "}")
+                            .replace('\'', '"'));
+        }
+        assertThat(runShell("npm install --package-lock-only")).isZero();
+
+        assertThat(runRecipe("npm.py build", 1, "flaky"))
+                .containsExactly("FAILED flaky [flaky/a.test.js#cart is flaky]");
+
+        quarantinedTests = workspaces.keySet().stream()
+                .map(name -> name + "/a.test.js#cart is flaky")
+                .toList();
+        assertThat(runRecipe("npm.py build", 0, "flaky"))
+                .containsExactly("PASSED flaky [flaky/a.test.js#cart is flaky]");
+        assertThat(runRecipe("npm.py build", 1, "*"))
+                .containsExactlyInAnyOrder(
+                        "FAILED invalid []",
+                        "FAILED chain []",
+                        "PASSED flaky [flaky/a.test.js#cart is flaky]",
+                        "FAILED post [post/a.test.js#cart is flaky]",
+                        "FAILED teardown [teardown/a.test.js, teardown/a.test.js#cart is flaky]");
+    }
+
+    /** A rebuild after a flake skips the target of the root, and so may a check of the mainline. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'build':'touch generated'",
+                "'pretest':'touch generated','test':'npm test --workspaces'",
+            })
+    void npmRunsTheRootScriptThatAWorkspaceNeeds(String rootScripts) throws Exception {
+        assumeTrue(runShell("command -v npm") == 0, "npm is not on PATH");
+        writeFile("package.json", ("{'workspaces':['app'],'scripts':{" + rootScripts + "}}").replace('\'', '"'));
+        writeFile(
+                "app/package.json",
+                "{'version':'1.0.0','name':'app','scripts':{'test':'test -f ../generated'}}".replace('\'', '"'));
+        assertThat(runShell("npm install --package-lock-only")).isZero();
+
+        assertThat(runRecipe("npm.py build", 0, "app")).contains("PASSED app []");
+    }
+
+    private void writeMavenRoot(List<String> modules) throws IOException {
+        String ownPom = Files.readString(CHECKOUT.resolve("pom.xml"));
+        String plugins = Pattern.compile(
+                        "<artifactId>maven-(resources|compiler|surefire|failsafe|jar)-plugin</artifactId>\\s*<version>.*</version>")
+                .matcher(ownPom)
+                .results()
+                .map(match -> "<plugin>" + match.group() + "</plugin>")
+                .collect(Collectors.joining());
+        writeFile("pom.xml", """
+                <project><modelVersion>4.0.0</modelVersion><groupId>example</groupId><artifactId>root</artifactId><version>1</version>
+                <packaging>pom</packaging><modules>%s</modules>
+                <properties><argLine>-XX:TieredStopAtLevel=1</argLine><failsafe.runOrder>alphabetical</failsafe.runOrder>
+                <surefire.skipAfterFailureCount>1</surefire.skipAfterFailureCount></properties>
+                <dependencies><dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter</artifactId>
+                <version>%s</version><scope>test</scope></dependency></dependencies>
+                <build><pluginManagement><plugins>%s</plugins></pluginManagement><plugins><plugin><artifactId>maven-failsafe-plugin</artifactId>
+                <executions><execution><goals><goal>integration-test</goal><goal>verify</goal></goals></execution></executions>
+                </plugin></plugins></build></project>
+                """.formatted(
+                modules.stream().map(name -> "<module>" + name + "</module>").collect(Collectors.joining()),
+                Test.class.getPackage().getImplementationVersion(),
+                plugins));
+        writeProgram("mvn", "MAVEN_OPTS=-XX:TieredStopAtLevel=1 exec '" + CHECKOUT + "/mvnw' \"$@\"");
+    }
+
+    private void writeMavenModule(String name, String testClass, String members) throws IOException {
+        writeFile(name + "/pom.xml", formatPom(name, ""));
+        writeFile(
+                name + "/src/test/java/" + testClass + ".java",
+                "import org.junit.jupiter.api.Test; class " + testClass
+                        + " { @Test void flaky() { throw new AssertionError(); } " + members + " }");
+    }
+
+    private static String formatPom(String name, String content) {
+        return "<project><modelVersion>4.0.0</modelVersion><parent><groupId>example</groupId><artifactId>root</artifactId>"
+                + "<version>1</version></parent><artifactId>" + name + "</artifactId>" + content + "</project>";
+    }
+
+    /** Returns each target's outcome, name and failed tests. */
+    private Stream<String> runRecipe(String command, int expectedStatus, String... targets) throws Exception {
+        reportDirectory = Files.createTempDirectory(output, "reports");
+        Files.write(output.resolve("targets"), List.of(targets));
+        Files.write(output.resolve("quarantined"), quarantinedTests);
+        int status = runShell("'" + CHECKOUT + "'/recipes/" + command);
+        assertThat(status).as(readOutput()).isEqualTo(expectedStatus);
+        return readReports(reportDirectory).stream()
+                .map(report -> report.outcome() + " " + report.target() + " "
+                        + report.tests().stream()
+                                .filter(test -> test.outcome() == TestOutcome.FAILED)
+                                .map(TestResult::name)
+                                .sorted()
+                                .toList());
+    }
+
+    private static List<TargetReport> readReports(Path directory) throws IOException {
+        return ReportDirectory.readTargets(directory, ReportLimits.DEFAULT, UnaryOperator.identity());
+    }
+
+    private int runShell(String command) throws Exception {
+        ProcessBuilder builder = new ProcessBuilder("sh", "-c", command)
+                .directory(project.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(output.resolve("log").toFile());
+        builder.environment()
+                .putAll(Map.of(
+                        "PATH", output + "/bin:" + System.getenv("PATH"),
+                        "MERGEQ_TARGETS_FILE", output + "/targets",
+                        "MERGEQ_QUARANTINED_TESTS_FILE", output + "/quarantined",
+                        "MERGEQ_TEST_REPORTS_DIRECTORY", reportDirectory.toString(),
+                        "npm_config_cache", output + "/npm",
+                        "npm_config_offline", "true",
+                        "npm_config_update_notifier", "false"));
+        return builder.start().waitFor();
+    }
+
+    private String readOutput() throws IOException {
+        return Files.readString(output.resolve("log"));
+    }
+
+    private void writeProgram(String name, String script) throws IOException {
+        Path file = Files.createDirectories(output.resolve("bin")).resolve(name);
+        Files.writeString(file, "#!/bin/sh\n" + script + "\n");
+        assertThat(file.toFile().setExecutable(true)).isTrue();
+    }
+
+    private void writeFile(String path, String content) throws IOException {
+        Files.createDirectories(project.resolve(path).getParent());
+        Files.writeString(project.resolve(path), content);
+    }
+}
