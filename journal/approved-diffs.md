@@ -44,7 +44,7 @@ in between, landed B although its diff showed only C. Afterwards, everything tha
 | Count no approval against another branch | Complete, but no stack is ever built speculatively |
 | Count it only if the child lands no commit besides its head | Chosen, for both hosts. git lists the commits at submission, and the check before landing applies the rule |
 
-A range that ends at the head either holds the head or is empty. With one commit, the reviewer therefore saw that commit (though not [all of its edits](bug-pulls-squash-lands-unshown-revert.md)), or approved a diff with no changes whose review names that very commit.
+A range that ends at the head either holds the head or is empty. With one commit, the reviewer therefore saw that commit (though not [all of its edits](bugs/pulls-squash-lands-unshown-revert.md)), or approved a diff with no changes whose review names that very commit.
 The latter needs the head itself to be pushed to the parent and dropped, both without a record. It cannot be told from an ordinary stack, so only the fourth option would exclude it.
 
 The cost is that a child with several commits needs an approval after its parent has landed. Its first attempt is accepted and withdrawn at once, because only a submission lists the commits.

@@ -522,18 +522,18 @@ These ran on `98e4f8d1` with seed 1, in every mode, beside other clusters at a l
 | `upgrade-from-0.2`, git mode, seed 57 | Passed with unchanged limits. On release 0.4 its backlog took 228 s, against 180 s |
 | `crashes`, `partitions`, `membership`, `suspects`, `incidents`, `required-jobs`, `shadow`, `limits`, `ci-jobs`, `rotation`, `link-faults` | Passed |
 | `restore` | Failed for [a fault of the checker](#the-boundary-of-a-restore). Both records pass the corrected one |
-| `pull-requests` | Failed: [a late record of a force-push cancelled a change](bug-pulls-late-force-push-record-cancels.md). Fixed, not repeated |
-| `urgency` | Failed in simulated mode: [a suspect was released late](bug-verdict-suspect-waits-for-urgent-changes.md). Fixed, not repeated |
+| `pull-requests` | Failed: [a late record of a force-push cancelled a change](bugs/pulls-late-force-push-record-cancels.md). Fixed, not repeated |
+| `urgency` | Failed in simulated mode: [a suspect was released late](bugs/verdict-suspect-waits-for-urgent-changes.md). Fixed, not repeated |
 | `five-coordinators`, `upgrade-from-0.3`, `restore-with-jobs`, `incidents-with-jobs`, `ci-platforms` | Not run |
 
-`fault-tests/run git` failed on that commit, because [a hanging change got no verdict](bug-verdict-hang-gets-no-verdict-under-faults.md), and passed once after the fix. On release 0.4 it had failed because a hold reversed a conflict.
+`fault-tests/run git` failed on that commit, because [a hanging change got no verdict](bugs/verdict-hang-gets-no-verdict-under-faults.md), and passed once after the fix. On release 0.4 it had failed because a hold reversed a conflict.
 
 Later runs, also with seed 1 and on three or four cores each:
 
 | Scenario | Commit | Result |
 | --- | --- | --- |
 | `incidents-with-jobs` | `b806636f` | Passed |
-| `ci-platforms` | `b806636f` and later | Failed for [a fault of the checker](bug-audit-counts-its-own-start.md). One of two records passes the corrected one |
+| `ci-platforms` | `b806636f` and later | Failed for [a fault of the checker](bugs/audit-counts-its-own-start.md). One of two records passes the corrected one |
 | `urgency` | `72c106a9` and later | Passed in git mode. In simulated mode, one run was aborted at a load of 150, and a later one passed |
 | `five-coordinators`, simulated | `c6c6f4f3` | Failed at a load of 130 to 370: twice, a coordinator was not ready in time beside a dead one. No other property was violated |
 
@@ -549,8 +549,8 @@ The scenarios without a passing run then ran on `abbdee61`, with seed 1 and the 
 | `five-coordinators`, simulated | **Failed** one of two restarts beside a dead coordinator: on an empty disk, it had recovered after 14.5 s, but was not ready after 15 s. The cores were saturated. No other property was violated. Git mode was not run |
 | `fault-tests/run failover` | Passed: a median of 1.2 s and at most 1.7 s after a kill, 1.3 s and 2.2 s after a pause |
 | `quorum-loss`, `link-faults` | Passed: none of 8,856 builds was lost, and the longest of 25 outages took 1.7 s |
-| `dead-worker` | **Failed**: [112 paths did not run again in time](bug-worker-crash-stops-speculation.md) |
-| `random` | **Failed**: [the queue did not drain in time](bug-held-defects-drain-slowly.md) |
+| `dead-worker` | **Failed**: [112 paths did not run again in time](bugs/worker-crash-stops-speculation.md) |
+| `random` | **Failed**: [the queue did not drain in time](bugs/held-defects-drain-slowly.md) |
 
 These ran once each on `d20e17e2`, whose code differs from the final one only in its formatting. All passed. Other runs shared the machine, at a load of up to 47.
 

@@ -28,7 +28,7 @@ The child already holds the parent's commits. The parent's author expects them t
 | Return the child's id | The parent's author would wait for, or cancel, another change. A defect of the child would look like theirs |
 | Queue the parent behind the child | It is then empty, or it conflicts, or it restores a file that the child deleted |
 | Split the child | It replaces an accepted change, perhaps another user's, and discards its builds |
-| Keep `empty_diff`; name the child, the order and the remedy | Chosen until release 0.5, which [holds the parent](bug-k37-contained-branch-fails.md) |
+| Keep `empty_diff`; name the child, the order and the remedy | Chosen until release 0.5, which [holds the parent](bugs/k37-contained-branch-fails.md) |
 
 ## Pins
 

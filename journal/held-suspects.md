@@ -116,4 +116,4 @@ With all of these changes, the p95 time to fail on the evaluation seeds fell fro
 `fault-tests/run git` failed once in one run, on 1 of its planted conflicts. Worker faults had lost every build of the earlier change for 46 s. The later change failed twice with it and passed
 without it, so the planner took the earlier one for defective and held it. The later one landed, and the earlier one then failed on the real conflict. No promise was broken.
 
-The test is unchanged. A suspect now [needs a failed build of its own](bug-verdict-k1-hold-reverses-conflict.md).
+The test is unchanged. A suspect now [needs a failed build of its own](bugs/verdict-k1-hold-reverses-conflict.md).

@@ -29,8 +29,8 @@ The code is in `io.mergeq.git.history`. A model in Python tested the rules first
 4. **The author's merges are checked**, because git made them without that ancestry.
 5. **The own commits are computed again before the push** (`OwnDiffCheck`). If that gives another tree, the change fails; after a
    force-push it is held. A union file may gain only lines of the own diff.
-6. **Ambiguous evidence is refused**: a reverted commit whose edits [another commit repeats](bug-git-child-relands-replaced-parent.md),
-   and a [landed](bug-git-child-of-removed-parent.md) or [pushed](bug-git-removed-direct-push-lands-again.md) commit that a force-push removed.
+6. **Ambiguous evidence is refused**: a reverted commit whose edits [another commit repeats](bugs/git-child-relands-replaced-parent.md),
+   and a [landed](bugs/git-child-of-removed-parent.md) or [pushed](bugs/git-removed-direct-push-lands-again.md) commit that a force-push removed.
 
 ## Choices
 
@@ -61,9 +61,9 @@ revert. `MergeDifferentialTest` took `git merge` as the oracle for a stack child
 had cherry-picked; it now compares with the cherry-pick of the child's commit.
 
 A second model reviewed the first version on the real system, and found three regressions that the oracle shared or never generated:
-[git-sibling-lists-reverted-parent](bug-git-sibling-lists-reverted-parent.md),
-[git-continued-branch-relands-removed-commit](bug-git-continued-branch-relands-removed-commit.md) and
-[git-exact-revert-of-two-refused](bug-git-exact-revert-of-two-refused.md).
+[git-sibling-lists-reverted-parent](bugs/git-sibling-lists-reverted-parent.md),
+[git-continued-branch-relands-removed-commit](bugs/git-continued-branch-relands-removed-commit.md) and
+[git-exact-revert-of-two-refused](bugs/git-exact-revert-of-two-refused.md).
 
 ## Cost
 
@@ -95,7 +95,7 @@ rule 5 failed 2 changes, and 228 landed.
 | 1 | Two pending parents, as in release 0.4 |
 
 No branch was refused for a new reason unless it had a merge, or a reverted or removed commit. These figures predate the
-[records of removed commits](bug-git-removed-direct-push-lands-again.md), which affect only a queue that has had a force-push or a restore.
+[records of removed commits](bugs/git-removed-direct-push-lands-again.md), which affect only a queue that has had a force-push or a restore.
 
 On three coordinators whose leader was killed, stopped and paused during pushes, two runs of 90 s landed 55 changes correctly. So did
 a rolling upgrade from 7c3a4259 with 42 landings, and a restore of its backup. With all six rules, a run of 100 s landed 45 changes
@@ -107,4 +107,4 @@ correctly and refused no branch, and a rolling upgrade with stacks pending lande
 - As in git, one edit in two different commits can apply twice. That includes a child of a parent that was amended before it landed.
 - A new commit that applies a reverted change again in other files, with another author time, looks unrelated. A child of the old
   commits lands those too.
-- A commit that a force-push removes [before any coordinator has seen it](bug-git-removed-direct-push-lands-again.md) is an ordinary commit of a later branch.
+- A commit that a force-push removes [before any coordinator has seen it](bugs/git-removed-direct-push-lands-again.md) is an ordinary commit of a later branch.

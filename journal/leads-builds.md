@@ -4,16 +4,16 @@ Models, as testers of release 0.4, left these suspicions untried.
 
 | Lead | Outcome |
 | --- | --- |
-| A build can write to its running command | Real, and [fixed](bug-builds-change-truncates-job-command.md) |
+| A build can write to its running command | Real, and [fixed](bugs/builds-change-truncates-job-command.md) |
 | Status 75 inside `$(...)` becomes 1 | Real, and fixed. `ShellScriptTest.keepsExitStatus` |
 | An outage of the LFS server fails valid changes | Real, and fixed. `CheckoutContentTest.onlyAMissingLfsObjectFailsTheBuild` |
-| A renamed default branch stays cached | Real, and [fixed](bug-builds-default-branch-name-is-stale.md) |
-| npm: one test runner at the root runs nothing | Real, and [fixed](bug-builds-npm-root-runner-runs-nothing.md) |
+| A renamed default branch stays cached | Real, and [fixed](bugs/builds-default-branch-name-is-stale.md) |
+| npm: one test runner at the root runs nothing | Real, and [fixed](bugs/builds-npm-root-runner-runs-nothing.md) |
 | npm: `overrides` and peer dependencies are ignored | Not any more. The recipe gave both edges for a peer dependency, and for a packed library whose dependency an override redirects to a workspace |
-| Maven: a second POM in a directory | Real, and [fixed](bug-builds-maven-second-pom-missed.md) |
-| Maven: a module that `dependencyManagement` substitutes | Real by reading: a remote artifact's dependency on a module is in no POM of the repository. [Fixed](bug-builds-maven-remote-artifact-hides-module.md) |
+| Maven: a second POM in a directory | Real, and [fixed](bugs/builds-maven-second-pom-missed.md) |
+| Maven: a module that `dependencyManagement` substitutes | Real by reading: a remote artifact's dependency on a module is in no POM of the repository. [Fixed](bugs/builds-maven-remote-artifact-hides-module.md) |
 | Maven: a test against a deployed snapshot | The build selects every module that the graph reaches, so this needs a missing edge such as the previous one |
-| Bazel: `--aspects` | Real, and [fixed](bug-builds-bazel-aspect-tool-missed.md) |
+| Bazel: `--aspects` | Real, and [fixed](bugs/builds-bazel-aspect-tool-missed.md) |
 | Bazel: `--run_under` | With a label, every rule depends on it in the printed graph. A plain path in `.bazelrc` that a rule also owned affected only that rule, and now affects all. `BazelRecipeIT.buildOfAffectedTargetsFindsEveryBrokenFile` |
 | Bazel: `local_path_override` | Not any more. The module's files had no owner in the printed graph, so they affect all targets. Bazel's own modules were replaced by empty ones for that run |
 | Bazel: packages in submodules are hidden | Every build includes their rules, and a rule that needs one depends on `unknown-input`. Read, not run |

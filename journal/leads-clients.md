@@ -13,5 +13,5 @@ Models that read release 0.4 listed these as testers. Each was examined by readi
 | One status 500 ends `submit --wait` if the client has one URL | Not changed. It ends with status 3 and the error, and a retry could repeat an internal error without end | |
 | An unchecked exception in the push of one change makes the lander repeat the same group | Real with an injected error. It is now narrowed to its change | `FailureIsolationTest` |
 | `explain` names one change's push error as the cause of an independent change's wait | Real. Only that change and its direct dependents get it | `ExplanationRoutesTest` |
-| A hook whose scanner is down accepts the empty probe, so every valid change fails | Real. See [git-scanner-outage-fails-valid-change](bug-git-scanner-outage-fails-valid-change.md) | `FailureIsolationTest` |
+| A hook whose scanner is down accepts the empty probe, so every valid change fails | Real. See [git-scanner-outage-fails-valid-change](bugs/git-scanner-outage-fails-valid-change.md) | `FailureIsolationTest` |
 | A git server that crashes between the two refs of an atomic push makes an intent count as landed | No fix. The mainline is then behind the fence, exactly as after an operator's force-push, which must not be undone. `mergeq status` shows the removed tip | |

@@ -12,8 +12,8 @@ Models that read the code suspected these faults. Nothing ran against the real G
 | A queued child's base becomes protected | Only the admission checked it, so the child landed on the default branch. It is now withdrawn | `ReconcilerTest.childIsWithdrawnIfItsBaseBecomesProtected` |
 | `?` and `[...]` in Gitea's check patterns miss characters outside ASCII | The names were encoded as file names for Java's glob matcher, so a failed check could go unmatched. Patterns are now translated to regular expressions | `GiteaRulesTest` |
 | A wrong `[]` lifts a dependency, or hides a use of a branch | An empty array now counts only if it is repeated or has a total of 0. This costs a second request for each empty list on GitHub | `JsonClientTest`, and the fault `EMPTY_ARRAY` |
-| `merge=union` hides a restored line from the check of an approved diff | See [the account](bug-pulls-squash-lands-unshown-revert.md) | `ApprovedDiffTest.unionMergeDoesNotHideARestoredLine` |
-| A fork's LFS objects are not copied after the repository is renamed | The copy used the configured name, and follows no redirect. It now uses the name in the pull request | See [the workers' part](bug-pulls-lfs-after-rename.md) |
+| `merge=union` hides a restored line from the check of an approved diff | See [the account](bugs/pulls-squash-lands-unshown-revert.md) | `ApprovedDiffTest.unionMergeDoesNotHideARestoredLine` |
+| A fork's LFS objects are not copied after the repository is renamed | The copy used the configured name, and follows no redirect. It now uses the name in the pull request | See [the workers' part](bugs/pulls-lfs-after-rename.md) |
 | A status that is updated between two pages is skipped on Gitea | The read now fails if an element is repeated, and is retried | `GiteaClientIT.statusThatMovesBetweenTwoPagesIsNotSkipped` |
 | One `{}` in place of Gitea's message template | It was cached as an empty template, so landings had the subject `refs/pull/N/head`. It is now an error | `ClusterResponseFaultIT` |
 
@@ -23,11 +23,11 @@ Models that read the code suspected these faults. Nothing ran against the real G
 | --- | --- |
 | The read after a retargeting does not check the base | `ReconcilerTest.childWaitsIfItsRetargetingHadNoEffect` |
 | A pull request waits forever if one of two owners approves | `ReconcilerTest.codeOwnerMustApproveTheLatestCommit` |
-| A squashed pull request is closed without a comparison of its head | `GitHubHost.markMerged` compares it; see [the account](bug-pulls-branch-deleted-with-new-commit.md) |
+| A squashed pull request is closed without a comparison of its head | `GitHubHost.markMerged` compares it; see [the account](bugs/pulls-branch-deleted-with-new-commit.md) |
 | A failed `connect` has locked the default branch | `SetupRequirement.evaluateAll` locks last |
-| One spurious 404 drops a waiting pull request | [pulls-one-404-drops-pull-request](bug-pulls-one-404-drops-pull-request.md) |
+| One spurious 404 drops a waiting pull request | [pulls-one-404-drops-pull-request](bugs/pulls-one-404-drops-pull-request.md) |
 | A closed pull request overwrites the status of another with the same head | `AbstractCodeHostIT.pullRequestsThatShareACommitDoNotDecideEachOther` |
-| `connect` and `disconnect` rewrite configuration files | They use [`ConfigEditor`](bug-ops-rotate-token-moves-data-directory.md) |
+| `connect` and `disconnect` rewrite configuration files | They use [`ConfigEditor`](bugs/ops-rotate-token-moves-data-directory.md) |
 | A request for a team from `CODEOWNERS` never blocks on Gitea | It does not block Gitea's button either, and the manual says so |
 
 ## No wrong result

@@ -27,7 +27,7 @@ A requeued change keeps its pass, and may be the only member of an intent althou
 | Keep the sequence at a release | Not built. Refuted builds would include the change again, and the planner's evidence with them |
 | Retry a held change at its original index | Not built. Four retries run at any time, so a fix behind them would never be without dependencies |
 | Restore the order before each retry of a requeued change | Not built. Both moves refute builds, every 15 s for the whole freeze |
-| Stack the successor of a container on the contained change, as the report proposed | Not built. It fails with that change even if it repairs it, and cannot be stacked on two. The contained change is released instead, and the [container is rebased](bug-verdict-contained-fix-never-lands.md) |
+| Stack the successor of a container on the contained change, as the report proposed | Not built. It fails with that change even if it repairs it, and cannot be stacked on two. The contained change is released instead, and the [container is rebased](bugs/verdict-contained-fix-never-lands.md) |
 | Give the successor the index of the contained change | Not built. Its new commits would win conflicts with earlier changes |
 | Return a suspect too | Not built. The changes that it blocked have landed by then, which is the purpose of that hold |
 

@@ -25,7 +25,7 @@ id. `recover` instead refuses survivors of an older release.
 - A delayed opening heartbeat can open an old session again in an empty log. The worker now cancels builds that a grant shows as released.
 
 ## Not covered
-A majority of old disks with no operator's command is detected only [through the fence](bug-ops-K20-empty-majority.md#the-position-in-the-fence). Build ids come from the queue's clock, so they could repeat if
+A majority of old disks with no operator's command is detected only [through the fence](bugs/ops-K20-empty-majority.md#the-position-in-the-fence). Build ids come from the queue's clock, so they could repeat if
 every log were empty and the clock were back at an earlier epoch's start. Results still could not be confused, because session ids are random.
 
 ## Membership

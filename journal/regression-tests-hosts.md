@@ -1,7 +1,7 @@
 # Regression tests of code hosts and clients
 
 Each fix was disabled by a small edit in a copy of the project, many at once, and the named tests ran. Fixes that share a test were disabled in different copies.
-"Fails" means that every named test was seen to fail. [`k25-late-pause`](bug-k25-late-pause.md) has no fix.
+"Fails" means that every named test was seen to fail. [`k25-late-pause`](bugs/k25-late-pause.md) has no fix.
 
 | Bug | Tests | How the fix was disabled | Result |
 | --- | --- | --- | --- |

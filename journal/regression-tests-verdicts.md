@@ -39,7 +39,7 @@ Each fix was disabled alone by a small edit of release 0.5, and its test was run
 | The same, with required jobs | `RequiredJobsPlanningTest.pushesToAnotherTargetPostponeNoBreakage` | A check of one job does not keep pushes apart | Fails |
 | `verdict-earlier-check-releases-rewrite-holds` | `HeldChangeTest.checkFromBeforeAForcePushEndsNoHold` | Any verified push ends the hold | 2 of 2 fail |
 | `verdict-new-dependency-fails-valid-change` | `AddedDependenciesTest.failureBehindANewEdge*` | Named targets are kept | 2 of 2 fail |
-| `verdict-new-target-check-is-empty` | `AddedDependenciesTest.check*`, before its fix was [replaced](bug-review-pending-edge-breaks-healthy-target.md) | Checks are not extended | 2 of 2 fail |
+| `verdict-new-target-check-is-empty` | `AddedDependenciesTest.check*`, before its fix was [replaced](bugs/review-pending-edge-breaks-healthy-target.md) | Checks are not extended | 2 of 2 fail |
 | `k28-false-rejections` | `known-bugs/k28-false-rejections.py` | Open | |
 
 These fixes were disabled together, in one run:

@@ -4,12 +4,12 @@ Gitea was 1.25.5, and GitHub was the test server. The machine was shared, with a
 
 ## Replaced responses
 
-`ClusterResponseFaultIT` passed on Gitea. On GitHub one scenario waited for a new approval, and nothing unqualified landed. [Its fix](bug-pulls-failed-retarget-voids-approval.md) has a unit test. With it, the test passed on both hosts.
+`ClusterResponseFaultIT` passed on Gitea. On GitHub one scenario waited for a new approval, and nothing unqualified landed. [Its fix](bugs/pulls-failed-retarget-voids-approval.md) has a unit test. With it, the test passed on both hosts.
 
 ## The benchmark
 
 Two runs of `benchmarks/run pull-requests` side by side starved their four cores. The one on Gitea was stopped, and so was its repetition, which also lacked CPU. With `--github`, the mainline had exactly the 245 approved commits and every limit held, but two of 300 scenarios timed out.
-One was a failed pull request that kept its label for over 340 s, while a backlog exhausted the limit on writes. [Deferred writes had no order](bug-hosts-deferred-write-starves.md).
+One was a failed pull request that kept its label for over 340 s, while a backlog exhausted the limit on writes. [Deferred writes had no order](bugs/hosts-deferred-write-starves.md).
 
 Each then ran once, alone on 9 cores, while the load of the other 23 was 50 to 90. The run on GitHub had that fix. Both passed: all 300 scenarios ended as expected, and the mainline had exactly the 246 approved commits.
 
@@ -28,7 +28,7 @@ the merge allowlist; `stale_control`; a cursor of 0.4; combined options; and the
 | Observation | Change |
 | --- | --- |
 | After the upgrade, `connect --check` lists the reserved branch names as `MISSING` | A further upgrade step |
-| `GET /v1/queue?x=1` succeeded | [Fixed](bug-client-http-contract-gaps.md) |
+| `GET /v1/queue?x=1` succeeded | [Fixed](bugs/client-http-contract-gaps.md) |
 | `disconnect` undid an edited permission, because 0.4 recorded too little | The manual names the release |
 | The walkthroughs omitted `slirp4netns` and `iproute2` | Added |
 

@@ -33,7 +33,7 @@ The first version compared all of `/proc/PID/io`, and found no HTTPS stall with 
 A server without keepalives, or a proxy that buffers them, cannot be told from a dead one. With a fixed timeout, a slow hook there
 would fail every push for ever. So the timeout is 20 s or twice the longest idle time of the previous command of the same kind.
 That one rule doubles it after a stall, keeps it high for a slow server, and resets it after a fast command. One value for all
-commands would be reset by the fetch that precedes each push. A push also [remembers its subjects](bug-git-slow-hook-never-lands.md).
+commands would be reset by the fetch that precedes each push. A push also [remembers its subjects](bugs/git-slow-hook-never-lands.md).
 
 ## Results
 

@@ -58,7 +58,7 @@ One run each, on four cores of a busy machine.
 | Options | Result |
 | --- | --- |
 | `--cluster-option=--max-group-size=1` | 200 pull requests right, 180 landed. At most 7 of 351 runs at once on a budget of 8 |
-| `--github --budget 40 --check-s 10 --rate 1200` | 199 of 200 right; see `bug-ci-lost-runners-count-as-failures.md`. At most 40 of 636 runs at once, and no request refused |
+| `--github --budget 40 --check-s 10 --rate 1200` | 199 of 200 right; see `bugs/ci-lost-runners-count-as-failures.md`. At most 40 of 636 runs at once, and no request refused |
 | `--pull-requests 40 --rate 600 --budget 4 --fault-interval-s 0` | Passed check to pushed landing: 0.52 s at p50, 0.87 s at most, of 36. Two runs of 20 on three loaded cores had 4.2 s at most |
 | `--idle-s 120 --baseline`, with release 0.5 | 20 API requests for both, but 32 git requests against 8, so this check fails |
 

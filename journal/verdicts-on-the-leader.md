@@ -6,7 +6,7 @@ Up to rules version 4, `FailureConfirmation` and the rules for lost builds and p
 their constants needed a rules version. The planner had its own idea of what a verdict needs (`FailureScope`: one matching failure), and the two disagreed:
 
 - A refuted build is no second failure, but the planner stopped the hedge. Release 0.5 lost 9.2% (1.1) of p99 on `peak` against release 0.4.
-- Evidence expired while a change waited, and the planner did not notice. The defective changes of a backlog [failed one build duration apart](bug-held-defects-drain-slowly.md).
+- Evidence expired while a change waited, and the planner did not notice. The defective changes of a backlog [failed one build duration apart](bugs/held-defects-drain-slowly.md).
 
 ## Design
 

@@ -12,9 +12,9 @@ causes. Rules version 4 and the leader's monitors now follow the two tables belo
 | `mainline_rewritten` | A check of its targets passes. It is retried if that check fails or cannot run |
 | `rewrite_conflict` | The content returns, or it fails after 24 hours |
 | `suspected` | Its former dependencies are final |
-| `prerequisite_held` | The earlier changes are released. It is retried while the mainline has a fault, because it may be the fix, and fails if it [fails with them too](bug-verdict-held-change-delays-verdicts.md) |
+| `prerequisite_held` | The earlier changes are released. It is retried while the mainline has a fault, because it may be the fix, and fails if it [fails with them too](bugs/verdict-held-change-delays-verdicts.md) |
 | `parent_held` | Its parent's exit |
-| `contained` | The verdicts of the changes that [have its commits](bug-k37-contained-branch-fails.md). It is [retried](bug-verdict-contained-fix-never-lands.md) while they are held, if it may be the fix or a prerequisite |
+| `contained` | The verdicts of the changes that [have its commits](bugs/k37-contained-branch-fails.md). It is [retried](bugs/verdict-contained-fix-never-lands.md) while they are held, if it may be the fix or a prerequisite |
 | A deferred failure | A check and a confirming build. Without a trusted active worker, a new check. On a broken target, a hold |
 | Required passes | Every policy funds them |
 | Lost builds | After 8 the failure is deferred, and confirming builds visit each worker |
@@ -56,11 +56,11 @@ A second variant ends the breakage without a fix. With `-Dliveness.rulesVersion=
 
 ## Limits
 
-- A change on `*` whose check times out [is held](bug-verdict-full-build-timeout-breaks-all-targets.md) until the timeout is raised or the change is cancelled.
-- A failing change behind three or more changes that are held for the mainline [waits for the repair](bug-verdict-held-change-delays-verdicts.md), because it may need any combination of them.
+- A change on `*` whose check times out [is held](bugs/verdict-full-build-timeout-breaks-all-targets.md) until the timeout is raised or the change is cancelled.
+- A failing change behind three or more changes that are held for the mainline [waits for the repair](bugs/verdict-held-change-delays-verdicts.md), because it may need any combination of them.
   Any of the 2^n - 1 combinations can be the only one that passes and the one that lands, so a verdict without a build of each fails some valid change. Each takes two builds, during which the held changes block the queue.
   A higher limit only moves the case, and the wait ends with the repair.
-- A long slowdown [fails a valid change](bug-verdict-split-check-fails-valid-change.md) if no earlier pass shows that its build can fit into the timeout.
+- A long slowdown [fails a valid change](bugs/verdict-split-check-fails-valid-change.md) if no earlier pass shows that its build can fit into the timeout.
   A slowdown of any length gives the same results as a build that is too large. That one must become final, so each rule fails a valid change in some slowdown. The verdict names the timeout as the remedy.
 - A pass on some targets makes a worker trusted for all, also if the build had only ignored paths. That matters only for the second failure, so a valid change still needs a flake or two bad workers to fail.
 - With one worker, `builds_lost` cannot require losses on several, and on an idle queue it cannot require passes of other changes. Release 0.4 promised both, and left such changes pending forever.

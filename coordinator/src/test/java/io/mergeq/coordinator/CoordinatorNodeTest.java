@@ -70,7 +70,7 @@ class CoordinatorNodeTest {
                 .hasMessageContainingAll(revocationsFile + " is missing", "delete " + marker);
     }
 
-    /** An open bug: see journal/bug-ops-K20-empty-majority.md. Not even root can write beside this configuration file. */
+    /** An open bug: see journal/bugs/ops-K20-empty-majority.md. Not even root can write beside this configuration file. */
     @Test
     void detectsTheLossOfItsDataDirectoryBesideAReadOnlyConfiguration(@TempDir Path directory) throws IOException {
         CoordinatorConfig config =

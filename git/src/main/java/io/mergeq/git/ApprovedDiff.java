@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 
 /**
  * Compares what a change lands with the diff that a code host showed for it. That diff starts at the merge base with the target
- * branch, where an inherited commit and its revert cancel out. See journal/bug-pulls-squash-lands-unshown-revert.md. Thread-safe.
+ * branch, where an inherited commit and its revert cancel out. See journal/bugs/pulls-squash-lands-unshown-revert.md. Thread-safe.
  */
 public record ApprovedDiff(Mirror mirror) {
     /** Returns the paths in which {@code change} lands edits that its diff against one of {@code targetTips} did not show. */

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 
 /**
  * Reads all events of the pull request {@code pull}. Gitea removes code comments and inaccessible references after it has selected a
- * page, and its total counts only that page. So neither a short nor an empty page marks the end. See journal/bug-pulls-paged-timeline.md.
+ * page, and its total counts only that page. So neither a short nor an empty page marks the end. See journal/bugs/pulls-paged-timeline.md.
  */
 record GiteaTimelineReader(GiteaApi api, JsonNode pull) {
     private static final int MAX_PAGE_COUNT = 200;

@@ -9,7 +9,7 @@ import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** An open bug: see journal/bug-k36-early-stamps-and-checkpoints.md. */
+/** An open bug: see journal/bugs/k36-early-stamps-and-checkpoints.md. */
 class EarlyStampTest {
     @Test
     void leaderStampsItsOwnTimeBesideASlowClockAndASilentPeer() {

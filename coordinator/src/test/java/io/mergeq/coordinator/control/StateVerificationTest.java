@@ -48,7 +48,7 @@ class StateVerificationTest {
         assertThat(verification.isVerified()).isTrue();
     }
 
-    /** An open bug without a peer: see journal/bug-k21-diverged-replica-serves.md. Release 0.3 ends this deferral. */
+    /** An open bug without a peer: see journal/bugs/k21-diverged-replica-serves.md. Release 0.3 ends this deferral. */
     @Test
     void landingEvaluatesAHeadWhoseProbeWasRefutedEarlier() {
         machine = new QueueStateMachine(new InMemoryChangeHistory(), RulesVersion.V2);

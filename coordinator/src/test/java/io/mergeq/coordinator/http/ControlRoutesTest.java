@@ -83,7 +83,7 @@ class ControlRoutesTest {
         assertThat(controls.listControls(null, 5).events()).hasSize(2);
     }
 
-    /** An open bug: see journal/bug-k25-late-pause.md. */
+    /** An open bug: see journal/bugs/k25-late-pause.md. */
     @Test
     void delayedPauseWithoutAVersionDoesNotUndoALaterResume() throws Exception {
         sendControl("/v1/queue/pause", "{'reason':'incident'}");

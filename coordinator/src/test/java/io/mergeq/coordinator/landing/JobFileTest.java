@@ -232,7 +232,7 @@ class JobFileTest {
         queue.assertLanded("edit");
     }
 
-    /** An open bug: see journal/bug-builds-known-k23-fix-of-jobs-cannot-land.md. */
+    /** An open bug: see journal/bugs/builds-known-k23-fix-of-jobs-cannot-land.md. */
     @Test
     void repairOfAJobThatNeverPassesIsBuiltWithItsOwnCommand() throws IOException {
         queue.remote.pushToMainline(Map.of(JobFile.PATH, JOBS.replace("make", "never-passes")));

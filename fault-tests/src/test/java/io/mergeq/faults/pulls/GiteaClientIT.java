@@ -220,7 +220,7 @@ class GiteaClientIT extends AbstractResponseFaultIT {
                 .contains("(!" + number + ")");
     }
 
-    /** An open bug: see journal/bug-clients-gitea-message-differs.md. */
+    /** An open bug: see journal/bugs/clients-gitea-message-differs.md. */
     @Test
     void messageNamesTheTopicOfAnAgitPullRequest() throws IOException {
         repository.createCommit("agit", repository.getInitialCommit(), Map.of("agit", "text"));

@@ -129,7 +129,7 @@ class GiteaHostIT {
         assertThat(deployment.listMainlineFiles()).contains("m0/emptying.txt").doesNotContain("m0/unseen");
     }
 
-    /** An expected failure: see journal/bug-pulls-k5-empty-approval-lands.md. */
+    /** An expected failure: see journal/bugs/pulls-k5-empty-approval-lands.md. */
     @Test
     @Order(4)
     void approvalOfAnEmptyDiffStillLandsIfItsWebhookIsLostToo() throws IOException {

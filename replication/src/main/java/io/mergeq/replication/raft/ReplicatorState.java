@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.jspecify.annotations.Nullable;
 
-/** What one of SOFAJRaft's replicators is doing. See journal/bug-k12-learner-stalls.md for the two ways in which it breaks. */
+/** What one of SOFAJRaft's replicators is doing. See journal/bugs/k12-learner-stalls.md for the two ways in which it breaks. */
 enum ReplicatorState {
     ABSENT,
     REPLICATING,

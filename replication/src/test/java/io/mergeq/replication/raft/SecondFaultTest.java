@@ -11,7 +11,7 @@ import org.apache.commons.lang3.reflect.FieldUtils;
 import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 
-/** See journal/bug-k11-second-fault.md, which shows that the first case has no safe fix. */
+/** See journal/bugs/k11-second-fault.md, which shows that the first case has no safe fix. */
 class SecondFaultTest extends ClusterFixture {
     @Test
     void majorityServesIfOneNodeRestartsAsAnotherDies() throws IOException {

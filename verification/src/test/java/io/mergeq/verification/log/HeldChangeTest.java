@@ -153,7 +153,7 @@ class HeldChangeTest {
         assertThat(farm.listChanges(FinalState.LANDED)).contains("wide");
     }
 
-    /** An open bug: see journal/bug-verdict-split-check-fails-valid-change.md. */
+    /** An open bug: see journal/bugs/verdict-split-check-fails-valid-change.md. */
     @Test
     void slowdownOfTargetsThatWereNeverBuiltFailsNoChange() {
         submitDuringSlowdown();

@@ -1,5 +1,0 @@
-# A glob and its first match were never built together
-
-Found by a model, as a tester. The cause and the fix are in [bug-ops-target-command-switch-lands-conflict.md](bug-ops-target-command-switch-lands-conflict.md).
-
-Test: `CurrentGraphTest`.

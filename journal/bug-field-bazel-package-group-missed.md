@@ -1,5 +1,0 @@
-# The Bazel recipe missed visibility
-
-Found by a model, as a tester. The cause and the fix are in [bug-field-npm-root-package-untested.md](bug-field-npm-root-package-untested.md).
-
-Test: `BazelRecipeIT.findsEdgesThatAreNoRuleInputs`.

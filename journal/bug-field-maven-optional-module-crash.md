@@ -1,5 +1,0 @@
-# An absent module, or a property in `<module>`, crashed the Maven recipe
-
-Found by a model, as a tester. The cause and the fix are in [bug-field-npm-root-package-untested.md](bug-field-npm-root-package-untested.md).
-
-Test: `RecipesIT.mavenGraphHasInheritedAndIndirectDependencies`.

@@ -1,5 +1,0 @@
-# The Maven recipe did not build a module that a plugin's settings name
-
-Found by a model, as a tester. The cause and the fix are in [bug-field-npm-root-package-untested.md](bug-field-npm-root-package-untested.md).
-
-Test: `RecipesIT.mavenGraphHasInheritedAndIndirectDependencies`.

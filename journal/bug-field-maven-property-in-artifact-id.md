@@ -1,5 +1,0 @@
-# The Maven recipe missed dependents of an artifact id with a property
-
-Found by a model, as a tester. The cause and the fix are in [bug-field-npm-root-package-untested.md](bug-field-npm-root-package-untested.md).
-
-Test: `RecipesIT.mavenGraphHasInheritedAndIndirectDependencies`.

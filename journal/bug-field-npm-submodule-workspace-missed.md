@@ -1,5 +1,0 @@
-# A workspace in a submodule was missing from the graph
-
-Found by a model, as a tester. The cause and the fix are in [bug-field-npm-root-package-untested.md](bug-field-npm-root-package-untested.md).
-
-Test: `RecipesIT.npmBuildsACycleWithoutItsDevelopmentEdgeAndFindsAWorkspaceInASubmodule`.

@@ -1,5 +1,0 @@
-# A change with an unknown graph overtook another, which kept its targets
-
-Found by a model, as a tester. The cause and the fix are in [bug-ops-target-command-switch-lands-conflict.md](bug-ops-target-command-switch-lands-conflict.md).
-
-Test: `CurrentGraphTest`.

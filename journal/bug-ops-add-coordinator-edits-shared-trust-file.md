@@ -1,3 +1,0 @@
-# `add-coordinator` edited a shared trust file
-
-Found by a model, as tester. See [bug-ops-restore-keeps-commented-cluster-id.md](bug-ops-restore-keeps-commented-cluster-id.md), which has the same cause and fix.

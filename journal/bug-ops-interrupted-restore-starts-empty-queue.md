@@ -1,3 +1,0 @@
-# An interrupted restore left an empty queue
-
-Found by a model, as tester. See [bug-ops-restore-archives-restored-state.md](bug-ops-restore-archives-restored-state.md), which has the same cause and fix.

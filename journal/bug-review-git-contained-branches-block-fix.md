@@ -1,3 +1,0 @@
-# Two contained branches blocked the successor of their container
-
-Found by a model, as second reader of the fix in [bug-k37-contained-branch-fails.md](bug-k37-contained-branch-fails.md), which has the account.

@@ -1,3 +1,0 @@
-# The hold of a contained branch broke the client of release 0.4
-
-Found by a model, as second reader of the fix in [bug-k37-contained-branch-fails.md](bug-k37-contained-branch-fails.md), which has the account.

@@ -1,3 +1,0 @@
-# A reference to an unknown issue blocked a pull request
-
-Found by a model, as second reader of the fix in [bug-clients-gitea-template-closes-wrong-issue.md](bug-clients-gitea-template-closes-wrong-issue.md), which has the account.

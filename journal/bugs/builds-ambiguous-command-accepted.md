@@ -1,0 +1,3 @@
+# A loop before `||` hid a failure
+
+See [bugs/builds-failed-substitution-ignored.md](builds-failed-substitution-ignored.md), which has the same cause and fix.

@@ -1,0 +1,5 @@
+# The Bazel recipe missed the tool of an aspect in `.bazelrc`
+
+Found by a model, as a tester. The cause and the fix are in [bugs/field-npm-root-package-untested.md](field-npm-root-package-untested.md).
+
+Test: `BazelRecipeIT.findsEdgesThatAreNoRuleInputs`.

@@ -1,0 +1,5 @@
+# A glob and its first match were never built together
+
+Found by a model, as a tester. The cause and the fix are in [bugs/ops-target-command-switch-lands-conflict.md](ops-target-command-switch-lands-conflict.md).
+
+Test: `CurrentGraphTest`.

@@ -1,0 +1,3 @@
+# `wait` hid a failed job
+
+See [bugs/builds-failed-substitution-ignored.md](builds-failed-substitution-ignored.md), which has the same cause and fix.

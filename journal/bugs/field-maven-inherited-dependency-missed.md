@@ -1,0 +1,5 @@
+# The Maven recipe missed dependencies of a parent that is no module
+
+Found by a model, as a tester. The cause and the fix are in [bugs/field-npm-root-package-untested.md](field-npm-root-package-untested.md).
+
+Test: `RecipesIT.mavenGraphHasInheritedAndIndirectDependencies`.

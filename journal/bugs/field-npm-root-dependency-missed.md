@@ -1,0 +1,5 @@
+# The npm recipe ignored the root's dependencies
+
+Found by a model, as a tester. The cause and the fix are in [bugs/field-npm-root-package-untested.md](field-npm-root-package-untested.md).
+
+Test: `RecipesIT.npmBuildOfAffectedTargetsFindsEveryBrokenFile`.

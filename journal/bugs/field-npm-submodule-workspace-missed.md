@@ -1,0 +1,5 @@
+# A workspace in a submodule was missing from the graph
+
+Found by a model, as a tester. The cause and the fix are in [bugs/field-npm-root-package-untested.md](field-npm-root-package-untested.md).
+
+Test: `RecipesIT.npmBuildsACycleWithoutItsDevelopmentEdgeAndFindsAWorkspaceInASubmodule`.

@@ -1,0 +1,3 @@
+# A recovery without any log denied the loss
+
+Found by a model, as tester. See [bugs/ops-recover-beside-live-leader.md](ops-recover-beside-live-leader.md).
