@@ -114,9 +114,11 @@ class RecipeResultsIT {
         assumeTrue(runShell("command -v bazel") == 0, "bazel is not on PATH");
         String bazel = readOutput().strip();
         writeFile("WORKSPACE", "");
-        writeFile(
-                ".bazelrc",
-                "common --noenable_bzlmod --experimental_repository_disable_download\ntest --notest_keep_going\n");
+        // By default Bazel's sandbox has an empty /tmp, which hides an installation of Bazel below that directory.
+        writeFile(".bazelrc", """
+                common --noenable_bzlmod --experimental_repository_disable_download
+                test --notest_keep_going --noincompatible_sandbox_hermetic_tmp
+                """);
         writeFile("rules.bzl", """
                 def write_test(context):
                     context.actions.write(context.outputs.executable, context.attr.script, is_executable = True)
