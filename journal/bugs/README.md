@@ -1,0 +1,418 @@
+# Bugs
+
+Each account has the symptom, the cause, the fix and its test.
+
+- [The audit counted its own start as a late release](audit-counts-its-own-start.md)
+- [An accepted command ran until its timeout](builds-accepted-command-fails-valid-change.md)
+- [A loop before `||` hid a failure](builds-ambiguous-command-accepted.md)
+- [The Bazel recipe missed the tool of an aspect in `.bazelrc`](builds-bazel-aspect-tool-missed.md)
+- [A glob and its first match were never built together](builds-bazel-concurrent-glob-missed.md)
+- [The Bazel recipe missed the files that a loaded or included file names](builds-bazel-loaded-file-missed.md)
+- [A change emptied its job's script](builds-change-truncates-job-command.md)
+- [A check replaced a project's default of `GODEBUG`](builds-check-replaces-godebug.md)
+- [A check without a sandbox lacked its settings](builds-check-without-sandbox-keeps-test-caches.md)
+- [A build altered another CI job's checkout](builds-ci-job-alters-other-checkout.md)
+- [A copied cache names another slot's checkout](builds-copied-cache-has-other-slots-paths.md)
+- [A cache copied from another slot](builds-copied-cache-skips-make.md)
+- [Checkouts kept the old name of the default branch](builds-default-branch-name-is-stale.md)
+- [A failure was lost in a piped loop or a job](builds-errexit-lost-in-pipe-or-job.md)
+- [`exit 0 1` passed](builds-exit-with-two-words-passes.md)
+- [`exit` did nothing in an exported function](builds-exported-function-loses-exit.md)
+- [The shell rewriter hid failures](builds-failed-substitution-ignored.md)
+- [The mask for secrets renamed a failed target](builds-failed-target-is-masked.md)
+- [A false condition in the last statement failed the build](builds-final-condition-fails-build.md)
+- [mergeq's own caches filled a worker's disk](builds-full-cache-fails-valid-changes.md)
+- [A running CI job idled beside waiting builds](builds-idle-ci-job-gets-no-waiting-build.md)
+- [A default ACL survived in a checkout](builds-known-k14-default-acl.md)
+- [`sh -c`, computed scripts, traps and unawaited jobs hid failures](builds-known-k15-hidden-failure.md)
+- [The fix of a bad `jobs.yaml` could not land](builds-known-k23-fix-of-jobs-cannot-land.md)
+- [Two workers with one name were both accepted](builds-known-k26-duplicate-worker-name.md)
+- [Files survived in a gitlink's directory](builds-leftovers-in-gitlink-directory.md)
+- [Changes landed on the old version of the mainline's script](builds-mainline-script-edit-skips-rebuild.md)
+- [The Maven recipe missed coordinates in a property](builds-maven-coordinates-in-property-missed.md)
+- [A module that only a remote artifact uses was missed](builds-maven-remote-artifact-hides-module.md)
+- [The Maven recipe ignored a second POM in a directory](builds-maven-second-pom-missed.md)
+- [A missing LFS object was `lost` on Gitea](builds-missing-lfs-object-is-lost.md)
+- [A negated `grep` of a missing file failed the build](builds-negated-command-fails.md)
+- [With one test runner at the root, the npm recipe ran no test](builds-npm-root-runner-runs-nothing.md)
+- [A change failed on the jobs that its dependency replaced](builds-old-jobs-fail-dependent-change.md)
+- [Seven more commands differed from their meaning](builds-rewritten-command-differs.md)
+- [The sandbox showed other nodes' files](builds-sandbox-shows-cluster-directory.md)
+- [Builds started with SIGQUIT blocked](builds-sigquit-is-blocked.md)
+- [A stop during a checkout kept the slot](builds-sigterm-in-checkout-keeps-slots.md)
+- [A silent submodule server delayed builds](builds-silent-submodule-server-delays-builds.md)
+- [A submodule stacked on its entry failed](builds-stacked-submodule-fails.md)
+- [A mirror that lagged failed valid changes](builds-stalled-mirror-fails-changes.md)
+- [An outage of a submodule's server failed a change](builds-submodule-outage-fails-change.md)
+- [A submodule kept its first tags](builds-submodule-tags-are-stale.md)
+- [An unlisted local submodule was fetched](builds-unlisted-local-submodule-fetched.md)
+- [A job without a worker held changes that did not need it](builds-unstaffed-job-holds-other-changes.md)
+- [`wait` hid a failed job](builds-wait-for-several-jobs.md)
+- [A change of 150,000 files stopped the worker](builds-wide-change-exhausts-worker-heap.md)
+- [`CiJobsIT.duplicateAndLateJobsBuildNothingAcrossAFailover` failed once](ci-jobs-test-failed-once.md)
+- [A loss of all runners can count as evidence against a change](ci-lost-runners-count-as-failures.md)
+- [A repeated branch submission landed a cancelled branch](client-cancelled-branch-lands.md)
+- [Two concurrent requests with one id and different commits were both acknowledged](client-concurrent-id-acknowledges-other-commit.md)
+- [Commands exited with status 0 although their output was lost](client-exit-0-without-result.md)
+- [Small answers contradicted the manual](client-http-contract-gaps.md)
+- [Paging skipped or repeated a change that moved](client-list-skips-urgent-change.md)
+- [`submit` after a push acknowledged the previous commit](client-resubmission-acknowledges-old-commit.md)
+- [Without a quorum, open pages blocked the probes](client-sessions-block-probes-without-quorum.md)
+- [The survivor of a removal refused every session](client-sessions-refused-after-removal.md)
+- [A signed-out session worked again](client-signed-out-session-revives.md)
+- [Slow downloads blocked all reads of logs](client-slow-log-readers-block-logs.md)
+- [Slow event streams exhausted the heap](client-slow-streams-exhaust-heap.md)
+- [One stacked batch stopped the queue for good](client-stacked-batch-kills-cluster.md)
+- [`submit --wait` read a piped configuration twice](client-wait-rereads-piped-config.md)
+- [The Bazel recipe missed a rule that `WORKSPACE` hands to a rule set](clients-bazel-implicit-tool-missed.md)
+- [Options for `query` in `.bazelrc` hid dependencies](clients-bazel-query-option-hides-dependency.md)
+- [CI jobs on a broken machine took every session](clients-broken-ci-job-holds-queue.md)
+- [One broken CI machine failed valid changes](clients-broken-ci-machine-fails-valid-change.md)
+- [A landing's subject differed from that of Gitea's merge button](clients-gitea-message-differs.md)
+- [An author could lift a request for changes on Gitea](clients-gitea-new-request-lifts-objection.md)
+- [A closed dependency in an unreadable repository blocked a pull request](clients-gitea-private-dependency-blocks-forever.md)
+- [A site administrator of Gitea could not queue a pull request](clients-gitea-site-administrator-cannot-queue.md)
+- [A merge template closed an issue that an HTML comment mentioned](clients-gitea-template-closes-wrong-issue.md)
+- [A check's `GOFLAGS` broke a Makefile](clients-goflags-breaks-mainline-check.md)
+- [An LFS pointer on a host without an LFS server stalled the queue](clients-lfs-pointer-without-server-stalls.md)
+- [Workers ignored `.lfsconfig`](clients-lfsconfig-ignored.md)
+- [The log of a running build with jobs said `passed`](clients-log-of-running-build-says-passed.md)
+- [The Maven recipe missed a module that a path names through a property](clients-maven-path-in-property-missed.md)
+- [The Maven recipe ignored a leading wildcard](clients-maven-wildcard-path-missed.md)
+- [Moving a submodule that has a submodule failed a valid change](clients-moved-submodule-fails.md)
+- [The npm recipe built the root after a workspace that needs it](clients-npm-root-built-last.md)
+- [A reverted pull request that was reopened was closed again as landed](clients-reopened-squash-is-closed-again.md)
+- [Shadow mode rejected a pull request for an earlier merge's defect](clients-shadow-blames-wrong-merge.md)
+- [Valid Bash failed every build](clients-shell-fails-valid-command.md)
+- [Six more accepted commands hid a failure](clients-shell-hides-failure.md)
+- [Two pipelines that fail in Bash passed](clients-shell-pipeline-hides-failure.md)
+- [An unlanded submodule commit chose the LFS server](clients-submodule-lfsconfig-not-landed.md)
+- [The repair of a pruned submodule commit could not land](clients-submodule-repair-refused.md)
+- [A control succeeded without an effect](control-succeeds-without-effect.md)
+- [Dead workers were called outdated](dead-workers-called-outdated.md)
+- [Urgency on a deep stack stalled the coordinator](deep-urgent-stack-stalls.md)
+- [A waiting change showed an estimate of 0 s](estimate-of-zero.md)
+- [A merge that only records ancestry could not land](field-ancestry-merge-fails.md)
+- [A branch with a cherry-pick of a landing was refused](field-backported-landing-refused.md)
+- [The Bazel recipe missed edges through another repository or a `label_flag`](field-bazel-indirect-dependency-missed.md)
+- [The Bazel recipe skipped a rule whose name is not ASCII](field-bazel-non-ascii-rule-skipped.md)
+- [The Bazel recipe missed visibility](field-bazel-package-group-missed.md)
+- [The Bazel recipe missed a toolchain's implementation](field-bazel-toolchain-missed.md)
+- [Builds shared the node's network](field-builds-share-ports.md)
+- [Common command lines were refused, or failed every build](field-commands-common-idioms.md)
+- [An author's resolution of a conflict was refused](field-conflict-resolution-refused.md)
+- [The manual's build script and pattern rules](field-documented-script-pattern-rule.md)
+- [The Maven recipe missed dependencies of a parent that is no module](field-maven-inherited-dependency-missed.md)
+- [An absent module, or a property in `<module>`, crashed the Maven recipe](field-maven-optional-module-crash.md)
+- [The Maven recipe did not build a module that a plugin's settings name](field-maven-processor-not-built.md)
+- [The Maven recipe missed dependents of an artifact id with a property](field-maven-property-in-artifact-id.md)
+- [The npm recipe built a cycle in the wrong order](field-npm-dev-dependency-cycle.md)
+- [The npm recipe dropped a `file:` dependency inside a workspace](field-npm-file-dependency-missed.md)
+- [The npm recipe ignored the root's dependencies](field-npm-root-dependency-missed.md)
+- [The recipes dropped what they did not know](field-npm-root-package-untested.md)
+- [A workspace in a submodule was missing from the graph](field-npm-submodule-workspace-missed.md)
+- [A pull request landed again without its feature](field-pulls-reland-drops-feature.md)
+- [The remedy of a refusal dropped the reverted commit](field-rebase-remedy-drops-commit.md)
+- ["Update branch" cost an approval that the host keeps](field-updated-branch-loses-approval.md)
+- [The fix of a broken mainline was told to wait](fix-told-to-wait.md)
+- [A pending child undid its parent's revert](git-K10-child-undoes-revert.md)
+- [A cluster landed in another cluster's repository](git-K16-other-clusters-repository.md)
+- [A message in ISO 8859-1 lost characters](git-K27-message-not-utf8.md)
+- [A hook's wording stopped all landing, or failed a valid change](git-K7-hook-wording.md)
+- [A branch on a direct push conflicted with the older tip](git-branch-on-direct-push-conflicts.md)
+- [Many edits counted as a revert](git-busy-file-fails-stack-child.md)
+- [A chain of links from concurrent changes hid a target](git-chained-links-miss-target.md)
+- [A new child landed a squashed parent that a force-push had removed](git-child-of-removed-parent.md)
+- [A child of a resubmitted change had no parent](git-child-of-resubmitted-change-not-stacked.md)
+- [A pending child landed what a force-push had removed](git-child-relands-force-pushed-parent.md)
+- [A child landed a reverted parent that other commits had replaced](git-child-relands-replaced-parent.md)
+- [An earlier edit counted as a revert](git-continued-branch-counts-as-reverted.md)
+- [A continued branch landed a removed commit](git-continued-branch-relands-removed-commit.md)
+- [A change that a merge discarded counted as landed](git-discarded-change-counts-as-landed.md)
+- [An exact revert of two commits was called inexact](git-exact-revert-of-two-refused.md)
+- [A merge commit brought back removed commits](git-force-pushed-commit-returns.md)
+- [A rewrite of all history stopped landing](git-history-rewrite-stops-landing.md)
+- [Squashed commits of an imported history landed again](git-imported-history-lands-again.md)
+- [A change broke the graph only after another, and landed](git-invalid-graph-lands.md)
+- [One submitted `jobs.yaml` stopped all landing](git-job-file-stops-landing.md)
+- [Two changes that formed a dependency only together landed unbuilt](git-joint-dependency-lands-unbuilt.md)
+- [A landing landed again if a force-push removed it before a restore](git-landing-removed-before-restore.md)
+- [One large commit message killed every worker](git-large-message-kills-workers.md)
+- [A hook's limit on message size stopped the queue after a force-push](git-large-record-stops-queue.md)
+- [The hooks of a local remote matched no pattern](git-local-hook-ignores-patterns.md)
+- [A merge of the mainline caused a false conflict](git-mainline-merged-into-stack-conflicts.md)
+- [A merge of the mainline dropped an edit](git-mainline-merged-into-stack-drops-edit.md)
+- [A crash of git stopped all landing](git-merge-crash-stops-landing.md)
+- [A branch that merged a revert and its revert was refused](git-merged-reapplication-refused.md)
+- [Landed commits of a side branch were not recognized](git-merged-side-branch-lands-again.md)
+- [One old branch exhausted the heap of each coordinator](git-old-branch-exhausts-heap.md)
+- [A change that a new dependency overtook landed without its new input](git-overtaken-change-lands-without-new-dependency.md)
+- [A change whose path lost its owner landed unbuilt](git-path-loses-owner-change-lands-unbuilt.md)
+- [A merge by `git pull` counted as a revert](git-pull-merge-counts-as-revert.md)
+- [A change landed from a build with reverted content](git-pushed-and-reverted-parent-skips-rebuild.md)
+- [A directly pushed child was reported as failed](git-pushed-child-reported-failed.md)
+- [After a remote's failover, an accepted change blocked the queue and failed](git-remote-rollback-blocks-queue.md)
+- [A remote's failover lost a landing that the queue still confirmed](git-remote-rollback-loses-landing.md)
+- [A new branch landed a commit again that a force-push had removed](git-removed-direct-push-lands-again.md)
+- [A renamed file landed again](git-renamed-file-lands-again.md)
+- [After a restore, a branch lands a commit that a force-push removed](git-restore-relands-removed-landing.md)
+- [A hook whose scanner was down failed valid changes](git-scanner-outage-fails-valid-change.md)
+- [A child listed a parent whose content it lacked](git-sibling-lists-reverted-parent.md)
+- [Behind a buffering proxy, a slow hook failed a valid change](git-slow-hook-never-lands.md)
+- [After a force-push, a stack child failed instead of being held](git-stack-child-fails-after-force-push.md)
+- [A submission followed another cluster's mainline](git-submission-bypasses-fence-guard.md)
+- [After a force-push, a superseding change failed as `merge_conflict`](git-superseding-branch-fails-after-force-push.md)
+- [A malformed tag in `targets.yaml` made submissions fail](git-targets-file-tag-crashes.md)
+- [Trailers stayed in the body](git-trailers-dropped.md)
+- [An error of one change stopped all landing](git-transaction-hook-stops-landing.md)
+- [An underscore hid all trailers](git-underscore-trailer-hides-change-id.md)
+- [A union entry landed twice](git-union-entry-lands-twice.md)
+- [A change with an unknown graph overtook another, which kept its targets](git-unknown-graph-overtakes-change.md)
+- [A change that gained an input at its landing lost its order](git-widened-change-loses-its-order.md)
+- [The fix of a broken mainline never left its probe](groups-fix-shares-its-probe.md)
+- [Healthy workers were quarantined after an outage](healthy-workers-quarantined.md)
+- [The defective changes of a long backlog failed slowly](held-defects-drain-slowly.md)
+- [A code owner's comment counted as an approval](hosts-code-owner-comment.md)
+- [A code owner's approval of an earlier commit counted](hosts-code-owner-old-approval.md)
+- [Rereads used up the hourly limit of comments](hosts-comment-budget.md)
+- [GitHub's default ruleset setting stopped the queue](hosts-default-ruleset-setting.md)
+- [A failed pull request kept its label for minutes on GitHub](hosts-deferred-write-starves.md)
+- [`disconnect` reported a refused deletion as done](hosts-disconnect-fence-remains.md)
+- [An empty reply removed all branch rules](hosts-empty-rules-reply.md)
+- [Nothing was queued on GitHub Enterprise Server, and no problem showed](hosts-enterprise-lacks-run-attempt.md)
+- [Jenkins' "already queued" counted as a refusal](hosts-jenkins-303.md)
+- [A refused comment kept the label forever](hosts-locked-conversation.md)
+- [Pull requests with many checks exhausted the GraphQL limit](hosts-many-checks-rate-limit.md)
+- [A label before the last 100 events counted as removed](hosts-old-label-event.md)
+- [A release branch that a ruleset protects was deleted](hosts-protected-branch-deleted.md)
+- [A repository policy stopped the queue](hosts-repository-policy.md)
+- [An invalidated App token was used for 40 minutes](hosts-revoked-app-token.md)
+- [A skipped job hid a failed job of the same name](hosts-same-name-jobs.md)
+- [Nobody could sign in after a rename](hosts-sign-in-after-rename.md)
+- [A failed check of the test merge commit was ignored](hosts-test-merge-check.md)
+- [An invalid users file kept a removed token valid](invalid-users-file-keeps-tokens.md)
+- [A second fault stops the queue (fixed for five; no safe fix for three)](k11-second-fault.md)
+- [A learner stalled after a failed download](k12-learner-stalls.md)
+- [A dead worker's slots stayed charged under restarts](k13-slots-stay-charged.md)
+- [A deposed leader could push removed commits again](k17-deposed-leader-pushes-again.md)
+- [An old id could land twice after a restore](k18-old-id-lands-twice.md)
+- [A restore forgot later cancellations](k19-restore-forgets-cancellations.md)
+- [A diverged replica served wrong state](k21-diverged-replica-serves.md)
+- [A silent remote delayed landing after its return](k24-silent-remote.md)
+- [A late pause without a version undoes a later resume (open)](k25-late-pause.md)
+- [Flakes fail some valid changes](k28-false-rejections.md)
+- [A damaged pack failed a valid change](k29-damaged-pack.md)
+- [The limits omitted some memory](k30-limits-omit-memory.md)
+- [Submitted code reached the node's local services](k31-sandbox-network.md)
+- [Doomed builds were preempted in two rounds](k32-cascade-takes-two-rounds.md)
+- [Chains of holds sustained themselves](k33-chains-of-holds.md)
+- [Spurious losses](k34-spurious-loss.md)
+- [`verify` missed an exceeded budget, and `replay` reported a false duplicate](k35-verify-misses-and-misreports.md)
+- [Early stamps, a logged exception and a failed checkpoint](k36-early-stamps-and-checkpoints.md)
+- [A branch inside a pending change failed at once](k37-contained-branch-fails.md)
+- [A conflict sometimes named the wrong change](k37-wrong-conflict-named.md)
+- [A starved cluster is unavailable (open)](k38-starved-cluster.md)
+- [Hardly anything landed while the leader isolated a declined change](k6-declined-change-stalls-landing.md)
+- [An author's merge restored a deleted file](merge-restores-deleted-file.md)
+- [An invalid users file breaks the client of release 0.4](old-client-fails-on-credentials-problem.md)
+- [`submit --wait` never returned after its coordinators were replaced](ops-K2-wait-outlives-coordinators.md)
+- [A majority of empty disks lost acknowledged changes](ops-K20-empty-majority.md)
+- [The fence named no cluster](ops-K20-two-landers.md)
+- [An unreadable users file kept a removed token valid](ops-K8-unreadable-users-file.md)
+- [An accepted loss did not pause landing](ops-accepted-loss-lands-cancelled-change.md)
+- [`add-coordinator` edited a shared trust file](ops-add-coordinator-edits-shared-trust-file.md)
+- [`add-coordinator` chose a removed name](ops-add-coordinator-reuses-removed-name.md)
+- [A new coordinator lacked the signing key](ops-added-coordinator-lacks-signing-key.md)
+- [A backup deleted the directory `backup`](ops-backup-deletes-earlier-backups.md)
+- [A test of a backup closed real pull requests](ops-backup-test-closes-real-pull-request.md)
+- [The changelog's check of job commands refused every command](ops-changelog-command-check-fails.md)
+- [A comment crashed `add-coordinator`](ops-comment-breaks-add-coordinator.md)
+- [`connect` accepted another repository than the cluster's](ops-connect-other-repository.md)
+- [A control character turned a command into Base64](ops-control-character-replaces-build-command.md)
+- [Copying a restored directory again damaged the storage](ops-copy-after-restore-damages-storage.md)
+- [A copy of a restored directory stopped a coordinator with a replaced disk](ops-copy-after-restore-stops-cluster.md)
+- [`cluster down` stopped nothing if one file was invalid](ops-down-with-invalid-config.md)
+- [A start without free inodes hung](ops-full-inodes-hangs-start.md)
+- [`add-coordinator` could not be repeated](ops-interrupted-add-coordinator.md)
+- [Some killed operator commands could not be repeated](ops-interrupted-commands.md)
+- [An interrupted restore left an empty queue](ops-interrupted-restore-starts-empty-queue.md)
+- [A missing `revoked-workers.yaml` admitted revoked workers](ops-missing-revocations-readmit-worker.md)
+- [A briefly unreadable `ca.pem` kept a coordinator out](ops-new-coordinator-never-reached.md)
+- [A change landed long after `mergeq pause` had returned](ops-pause-does-not-stop-push.md)
+- [A recovery trusted one coordinator's view](ops-recover-beside-live-leader.md)
+- [A recovery ignored an added coordinator](ops-recover-discards-added-coordinator.md)
+- [A recovery beside a damaged survivor did not pause](ops-recover-ignores-erased-survivor.md)
+- [`cluster recover` after a lost majority landed a change twice](ops-recover-lands-change-twice.md)
+- [A recovery printed the time of an uncommitted entry](ops-recover-prints-wrong-time.md)
+- [A recovery without any log denied the loss](ops-recover-with-new-coordinators-denies-loss.md)
+- [Deploying a restored directory again started an epoch](ops-redeployed-restore-starts-epoch.md)
+- [`replace-coordinator` stopped a healthy coordinator](ops-removal-stops-other-coordinator.md)
+- [A revocation missed a token from the future](ops-remove-worker-misses-later-token.md)
+- [Nobody could sign in after the first coordinator was removed](ops-removed-coordinator-breaks-sign-in.md)
+- [A repeated recovery denied the loss](ops-repeated-recover-denies-loss.md)
+- [A restore archived the state that it had just written](ops-restore-archives-restored-state.md)
+- [The restoring machine's clock moved the queue's time](ops-restore-clock-moves-queue-time.md)
+- [A restore deleted its input](ops-restore-deletes-its-input.md)
+- [A child lost its deletion after a restore](ops-restore-drops-child-deletion.md)
+- [A restore into a new directory cancelled every pull request](ops-restore-in-new-directory-drops-pull-requests.md)
+- [Three edits of files went wrong](ops-restore-keeps-commented-cluster-id.md)
+- [A restore landed a change twice](ops-restore-lands-change-twice.md)
+- [A restored change named the wrong commit](ops-restore-names-wrong-commit.md)
+- [One wrong clock made a restore hide lost changes](ops-restore-prints-wrong-time.md)
+- [A restored change with a pruned commit blocked the queue](ops-restore-pruned-commit-blocks-queue.md)
+- [A pruned commit stopped landing after a restore](ops-restore-pruned-commit-stops-landing.md)
+- [After a restore, a change that a force-push had removed landed again](ops-restore-relands-force-removed-change.md)
+- [A restored change landed again what a force-push had removed after a direct push](ops-restore-relands-removed-commits.md)
+- [A restored change landed again what had landed under another id](ops-restore-relands-retried-change.md)
+- [A repeated submission undid a later change](ops-restore-resubmission-undoes-later-change.md)
+- [After a restore, a repeated stack landed its reverted parent again](ops-restore-resubmission-undoes-revert.md)
+- [In a rolling upgrade, a change landed from a build of another tree](ops-rolling-upgrade-lands-untested-tree.md)
+- [An upgraded worker weakened a job](ops-rolling-upgrade-weakens-job.md)
+- [A rotation disconnected the users file](ops-rotate-token-drops-users-file.md)
+- [Commands rewrote whole configuration files](ops-rotate-token-moves-data-directory.md)
+- [A wrong clock at a restore made a later restore land nothing](ops-second-restore-loses-fence.md)
+- [A child repeated its parent's function](ops-stack-child-repeats-landed-parent.md)
+- [The lander trusted the targets of the submission](ops-target-command-switch-lands-conflict.md)
+- [A restored copy dequeued the real pull requests](ops-test-restore-writes-pull-requests.md)
+- [Replacing a worker's token reset its settings](ops-token-replacement-resets-worker.md)
+- [An upgrade dropped acknowledged changes](ops-upgrade-drops-stacked-changes.md)
+- [`mergeq workers` crashed on release 0.2](ops-workers-command-crashes-in-upgrade.md)
+- [The page could not narrow a pause](page-cannot-narrow-pause.md)
+- [Five details of the page were wrong](page-details.md)
+- [The page refused every session from Gitea](page-refuses-code-host-session.md)
+- [`FaultScheduleIT` failed on an overloaded machine](protected-worker-suspected.md)
+- [An approval during a slow push hid a revert](pulls-approval-during-push-hides-revert.md)
+- [A branch was deleted with a commit that did not land](pulls-branch-deleted-with-new-commit.md)
+- [A branch named `mergeq` prevented the fence](pulls-branch-named-mergeq-stops-landing.md)
+- [One lost reply left a landed branch forever](pulls-branch-stays-after-lost-reply.md)
+- [Gitea's merge button withdrew a queued child when it deleted the branch](pulls-button-deletion-withdraws-child.md)
+- [A child landed a line that its parent had removed](pulls-child-lands-line-removed-in-review.md)
+- [A stacked child landed before its parent failed](pulls-child-lands-without-parent.md)
+- [A pull request that landed as part of another one stayed open](pulls-contained-stays-open.md)
+- [A child was not read again after its base branch was deleted](pulls-deleted-base-not-read-again.md)
+- [A pull request landed just after its branch was deleted](pulls-deleted-branch-lands-unmerged.md)
+- [Dependencies were ignored without Gitea's issue tracker](pulls-dependency-ignored-without-issues.md)
+- [`disconnect` undid a later edit of an allowlist](pulls-disconnect-discards-team-edit.md)
+- [A parent that was opened empty hid a child's revert](pulls-empty-parent-hides-revert.md)
+- [Two failed requests cost a child its approval](pulls-failed-retarget-voids-approval.md)
+- [A fork's pull request landed without its LFS objects](pulls-fork-lfs-history-lost.md)
+- [A fork's LFS file could never land](pulls-fork-with-lfs-never-lands.md)
+- [A writer of issues could queue a pull request](pulls-issue-triager-queues-pull-request.md)
+- [A 17th unreadable pull request stopped all landing](pulls-k22-unreadable-stop-landing.md)
+- [The approval of an empty diff landed a commit](pulls-k5-empty-approval-lands.md)
+- [A right that was revoked on the code host lasted in a session](pulls-k9-revoked-right-stays.md)
+- [The late record of a force-push cancelled a change](pulls-late-force-push-record-cancels.md)
+- [No build with a Git LFS file started after a rename of the repository](pulls-lfs-after-rename.md)
+- [`connect` lifted the merge allowlist silently](pulls-merge-allowlist-ignored.md)
+- [A pull request that an administrator merged was cancelled](pulls-merged-by-button-is-cancelled.md)
+- [One spurious 404 dropped a waiting pull request](pulls-one-404-drops-pull-request.md)
+- [Only 30 events were read if Gitea pages by default](pulls-paged-timeline.md)
+- [A public comment quoted `host:port` from the log](pulls-public-comment-quotes-log.md)
+- [A directly pushed stack child was never completed on Gitea](pulls-pushed-child-retried-forever.md)
+- [A renamed branch was deleted while in use](pulls-renamed-branch-deleted-while-used.md)
+- [A restore cancelled a landed pull request](pulls-restore-cancels-landed-pull-request.md)
+- [Shadow mode attributed a direct push to an updated pull request](pulls-shadow-blames-update-branch.md)
+- [Shadow mode took a `git pull` and push for a force-push](pulls-shadow-skips-git-pull-push.md)
+- [A pull request landed a revert that its approved diff did not show](pulls-squash-lands-unshown-revert.md)
+- [A stacked approval hid a revert](pulls-stacked-approval-hides-revert.md)
+- [A queued pull request stayed pending after `disconnect`](pulls-submit-after-disconnect-fails.md)
+- [A new leader ignored `landing.min_push_interval`](push-interval-ends-at-failover.md)
+- [Wrong answers with several queues](queues-on-a-code-host.md)
+- [A cancelled snapshot download stopped a coordinator](raft-cancelled-download-stops-node.md)
+- [One wrong clock made a failover take 6 s](raft-clock-skew-slows-failover.md)
+- [A damaged small file stopped a coordinator at every start](raft-damaged-identity.md)
+- [A coordinator with a full or stalled disk stayed a voter](raft-full-disk-blocks-cluster.md)
+- [Damaged history got a valid checksum and spread](raft-history-damage-spreads.md)
+- [An isolated follower reported ready](raft-isolated-follower-reports-ready.md)
+- [Two link faults left a coordinator ready but useless](raft-link-fault-blocks-snapshot.md)
+- [Damage in the Raft log passed for a torn write](raft-log-damage-unreported.md)
+- [A change was overtaken three times](raft-overtaken-three-times.md)
+- [A leader with a stalled disk kept the leadership](raft-stalled-disk-keeps-leader.md)
+- [A leader that no peer could call kept leading](raft-unreachable-leader-keeps-leading.md)
+- [A recovery kept discarded cursors valid in two cases](recover-keeps-discarded-cursor.md)
+- [A code host that is restored from a backup reuses numbers](restored-code-host.md)
+- [A change could remove a job that examines changes](review-change-removes-own-job.md)
+- [A valid container failed after its contained change had landed](review-contained-fix-changes-container.md)
+- [Stacked contained changes and their container waited for each other](review-contained-stack-wait-cycle.md)
+- [A valid change failed for the crashes that its dependents caused](review-core-dependent-kills-valid-dependency.md)
+- [`exit` with an operand that is no number passed the build](review-exit-without-number-passes.md)
+- [A check with added dependencies timed out, and a defective change stayed held](review-extended-check-holds-defect.md)
+- [Two contained branches blocked the successor of their container](review-git-contained-branches-block-fix.md)
+- [A dependency that a file of a third target enabled landed unbuilt](review-git-enabling-edit-lands-unbuilt.md)
+- [A removed change whose id has a space landed again after a restore](review-git-id-with-space-relands-removed-change.md)
+- [A hook that limits message lines stopped the queue after a force-push](review-git-line-limit-stops-queue.md)
+- [A branch failed after an accidental push, its landing and a revert](review-git-reland-after-accidental-push.md)
+- [A scanner that skips a file type failed a valid change in its outage](review-git-scanner-exemption-fails-valid-change.md)
+- [The update of an imported subtree was refused](review-git-subtree-update-refused.md)
+- [Defects that a second reading of groups and of the team's CI found](review-groups-and-team-ci.md)
+- [A Maven aggregator failed partial builds](review-maven-aggregator-needs-all-modules.md)
+- [Independent Maven modules all conflicted](review-maven-all-modules-conflict.md)
+- [A Surefire pattern made all Maven modules conflict](review-maven-test-pattern-joins-all-modules.md)
+- [The hold of a contained branch broke the client of release 0.4](review-old-client-fails-on-contained-hold.md)
+- [A pending dependency made a healthy target count as broken](review-pending-edge-breaks-healthy-target.md)
+- [A brief fault of the remote ended a hotfix's urgency](review-requeue-drops-urgency.md)
+- [A contained pull request showed as landed after its revert](review-reverted-contained-shows-landed.md)
+- [A negated `grep` passed despite a match](review-shell-hides-match.md)
+- [A command's own `pipefail` or `PIPESTATUS` hid a failure, or failed every build](review-shell-pipefail-regressions.md)
+- [A stalled upload was never closed](review-stalled-upload-never-closed.md)
+- [A submodule whose server has no default branch counted as an outage](review-submodule-without-default-branch-stalls.md)
+- [A reference to an unknown issue blocked a pull request](review-unknown-issue-number-blocks-pull-request.md)
+- [Steady direct pushes kept a hold after a force-push from being retried](rewrite-hold-awaits-other-pushes.md)
+- [Signing in needed the first coordinator](sign-in-needs-first-coordinator.md)
+- [A sign-out failed during an election](sign-out-fails-during-election.md)
+- [A deposed leader's abandonment hides a rollback of the git server](stale-abandonment-hides-rollback.md)
+- [The limit of open files stopped a coordinator](storage-file-limit-stops-coordinator.md)
+- [A recovery of an idle queue advised a restore](storage-idle-recover-advises-restore.md)
+- [Leftovers in the checkout of a target command](target-checkout-leftovers.md)
+- [A hold made a change older than its prerequisite](verdict-batch-prerequisite-order-lost.md)
+- [A check of many targets timed out forever](verdict-check-union-times-out.md)
+- [Repeated checks of one job kept a change from its verdict](verdict-checks-of-one-job-starve-another.md)
+- [The fix of the mainline was never built while a held change contained it](verdict-contained-fix-never-lands.md)
+- [A valid change failed while its prerequisite was held as contained](verdict-contained-prerequisite-ignored.md)
+- [A resubmitted container and the child of its contained change waited for each other](verdict-container-waits-for-contained-child.md)
+- [A declined fix was held forever](verdict-declined-fix-held-forever.md)
+- [Defective changes waited for a rewrite conflict](verdict-defect-waits-for-rewrite-conflict.md)
+- [Defective changes caused one outage after another](verdict-defects-cause-false-outages.md)
+- [Under steady overload, defective changes were held again and again](verdict-defects-cycle-through-holds.md)
+- [A dependency's merge conflict stalled a change](verdict-dependency-merge-failure-stalls.md)
+- [Pushes to another target kept the fix of the mainline from landing](verdict-direct-pushes-block-fix.md)
+- [A valid change failed for a target outside its own](verdict-diverged-build-fails-valid-change.md)
+- [The check of an earlier push released the changes that a force-push held](verdict-earlier-check-releases-rewrite-holds.md)
+- [A change that lost its builds early was rebuilt forever](verdict-fast-losses-never-fail.md)
+- [A harmless push held the fix of a broken mainline](verdict-fix-held-after-harmless-push.md)
+- [A restart of the workers held the fix](verdict-fix-held-after-worker-restart.md)
+- [One bad worker held the fix](verdict-fix-held-by-one-bad-worker.md)
+- [A fix stayed held after the target that failed it was repaired](verdict-fix-stays-held-after-other-fix.md)
+- [A timeout of `*` kept the whole mainline broken](verdict-full-build-timeout-breaks-all-targets.md)
+- [One timeout left the mainline unverified](verdict-full-check-timeout-stays-unverified.md)
+- [A change that hangs got no verdict in the git fault test](verdict-hang-gets-no-verdict-under-faults.md)
+- [A mainline that hung was broken only after many timeouts](verdict-hang-needs-many-timeouts.md)
+- [A change that hung was held for 24 hours on a healthy mainline](verdict-hang-taken-for-slowdown.md)
+- [A held change delayed other verdicts until the repair](verdict-held-change-delays-verdicts.md)
+- [A change that arrived without workers landed on one pass](verdict-idle-queue-lands-on-one-pass.md)
+- [A hold let the later of two conflicting changes win](verdict-k1-hold-reverses-conflict.md)
+- [Lost builds on the only worker never failed a change](verdict-k3-lost-builds-on-one-worker.md)
+- [A change failed while its prerequisite was held for the mainline](verdict-k4-prerequisite-held-for-mainline.md)
+- [A worker that lost every build was not quarantined](verdict-losing-worker-never-quarantined.md)
+- [One change that lost its builds stopped a queue with one slot](verdict-lost-builds-starve-budget-of-one.md)
+- [A lower budget cancelled builds](verdict-lower-budget-cancels-builds.md)
+- [A check that moved made its first worker trusted](verdict-moved-check-trusts-bad-worker.md)
+- [A change that added a dependency failed while its prerequisite was pending](verdict-new-dependency-fails-valid-change.md)
+- [A change that added a target failed in an outage](verdict-new-target-check-is-empty.md)
+- [An outage or a resubmitted container let the later of two conflicting changes win](verdict-outage-reverses-conflict.md)
+- [A switch to best-first stranded a change](verdict-policy-switch-strands-change.md)
+- [Builds kept the parent of a child that was pushed without it](verdict-pushed-child-leaves-parent-in-builds.md)
+- [Every recovery check ran on a bad worker](verdict-recovery-checks-stick-to-bad-worker.md)
+- [A failure without a prerequisite counted after it landed](verdict-refuted-failure-confirms-verdict.md)
+- [A restart let a suspect be held three more times](verdict-restart-resets-hold-count.md)
+- [A retry overtook an earlier held change](verdict-retry-overtakes-held-change.md)
+- [With one `rewrite_conflict` hold, each landing discarded all builds](verdict-rewrite-conflict-discards-passes.md)
+- [A short outage failed a change whose builds were running](verdict-short-outage-fails-running-builds.md)
+- [A valid change failed for a timeout that the mainline had too](verdict-split-check-fails-valid-change.md)
+- [A suspect's hold outlasted its former dependencies](verdict-suspect-waits-for-urgent-changes.md)
+- [Each failed check released the changes on a target that it did not name](verdict-unnamed-broken-target-releases-changes.md)
+- [Broken workers failed a valid change after a drain](verdict-untested-worker-confirms-failure.md)
+- [An urgent change failed to merge without a change that it overtook](verdict-urgent-merge-conflict-fails.md)
+- [Tests of quarantined workers took the only slot](verdict-worker-tests-starve-budget-of-one.md)
+- [A worker's crash stopped the speculation of a change](worker-crash-stops-speculation.md)
+- [Messages for a non-breaking space and a merge key did not name the cause](yaml-messages.md)
