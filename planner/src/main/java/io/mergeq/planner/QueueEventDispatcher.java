@@ -147,6 +147,9 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
     public void visit(MainlineEvent.MainlineVerified event) {}
 
     @Override
+    public void visit(MainlineEvent.MainlineRecovered event) {}
+
+    @Override
     public void visit(MainlineEvent.LandingBegun event) {}
 
     @Override

@@ -317,8 +317,9 @@ public sealed interface LogEvent {
     @JsonTypeName("mainline_broken")
     record MainlineBroken(@Nullable String commit, String build, List<String> targets) implements LogEvent {}
 
+    /** {@code recovered} is true if the check ended a breakage, and otherwise absent. */
     @JsonTypeName("mainline_verified")
-    record MainlineVerified(String build) implements LogEvent {}
+    record MainlineVerified(String build, @Nullable Boolean recovered) implements LogEvent {}
 
     @JsonTypeName("landing_begun")
     record LandingBegun(String intent, String commit, List<String> changes) implements LogEvent {}

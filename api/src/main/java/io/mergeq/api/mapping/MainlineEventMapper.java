@@ -44,7 +44,12 @@ final class MainlineEventMapper implements MainlineEventVisitor {
 
     @Override
     public void visit(MainlineEvent.MainlineVerified verified) {
-        result = new LogEvent.MainlineVerified(verified.build().toString());
+        result = new LogEvent.MainlineVerified(verified.build().toString(), null);
+    }
+
+    @Override
+    public void visit(MainlineEvent.MainlineRecovered recovered) {
+        result = new LogEvent.MainlineVerified(recovered.build().toString(), true);
     }
 
     @Override

@@ -86,6 +86,7 @@ class LogEntryTest {
                     new MainlineUpdate("c0", "c1", true, List.of("t"), false, MEMBERS, List.of())),
             new MainlineEvent.MainlineBroken(new MainlineBreakage("c1", BUILD.id(), List.of("t"))),
             new MainlineEvent.MainlineVerified(BUILD.id()),
+            new MainlineEvent.MainlineRecovered(BUILD.id()),
             new MainlineEvent.LandingBegun(new LandingIntent("i", "c0", "", 0, MEMBERS)),
             new MainlineEvent.LandingAbandoned("i", "reason"),
             new MainlineEvent.BuildsInvalidated(CHANGE.id()),

@@ -122,7 +122,10 @@ final class MainlineHealthManager {
         attribution.directPushes.forEach(push -> state.mainline.unverifiedTargets.addAll(push.targets()));
         MainlineBreakage previous = attribution.breakage;
         reduceFault(check);
-        if (verifiesPush || (previous != null && attribution.breakage == null)) {
+        boolean endsBreakage = previous != null && attribution.breakage == null;
+        if (endsBreakage && state.getRules().evidenceRules().reportsRecovery()) {
+            state.events.add(new MainlineEvent.MainlineRecovered(checkId));
+        } else if (verifiesPush || endsBreakage) {
             state.events.add(new MainlineEvent.MainlineVerified(checkId));
         }
         if (verdicts.getFailureRules().holdOvertakingChanges(verdicts)

@@ -9,6 +9,8 @@ import io.mergeq.core.model.CiBranch;
 import io.mergeq.core.model.FailedTest;
 import io.mergeq.core.model.HoldReason;
 import io.mergeq.core.model.JobClaim;
+import io.mergeq.core.model.NotificationCursor;
+import io.mergeq.core.model.ProblemReport;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.RulesVersion;
 import io.mergeq.core.model.SessionId;
@@ -108,6 +110,43 @@ public sealed interface Command {
 
     /** Signs a user's session out. The coordinator's history records it, and the queue's state does not change. */
     record RevokeUserSession(String sessionId) implements Command {
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Starts the notifications of a receiver after {@code cursor}. It has no effect if the receiver has a cursor. */
+    record AddReceiver(NotificationCursor cursor) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Advances the cursor of a receiver, if it has one. */
+    record AdvanceReceiver(NotificationCursor cursor) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Deletes the cursor of {@code receiver}. */
+    record RemoveReceiver(String receiver) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Records the problems of which receivers are notified. A repetition has no effect. */
+    record RecordProblems(List<ProblemReport> begun, List<Long> endedNumbers) implements Command {
+        public RecordProblems {
+            begun = List.copyOf(begun);
+            endedNumbers = List.copyOf(endedNumbers);
+        }
 
         @Override
         public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {

@@ -12,6 +12,14 @@ public interface CommandVisitor<X extends Exception> {
 
     void visit(Command.RevokeUserSession command) throws X;
 
+    void visit(Command.AddReceiver command) throws X;
+
+    void visit(Command.AdvanceReceiver command) throws X;
+
+    void visit(Command.RemoveReceiver command) throws X;
+
+    void visit(Command.RecordProblems command) throws X;
+
     void visit(Command.SubmitChange command) throws X;
 
     void visit(Command.SubmitBranch command) throws X;

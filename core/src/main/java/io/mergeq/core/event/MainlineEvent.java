@@ -39,6 +39,14 @@ public sealed interface MainlineEvent extends QueueEvent.RepositoryEvent {
         }
     }
 
+    /** Replaces {@link MainlineVerified}, from rules version 5, if the check ended the breakage. */
+    record MainlineRecovered(BuildId build) implements MainlineEvent {
+        @Override
+        public void accept(MainlineEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
+
     record LandingBegun(LandingIntent intent) implements MainlineEvent {
         @Override
         public void accept(MainlineEventVisitor visitor) {

@@ -8,6 +8,8 @@ public interface MainlineEventVisitor {
 
     void visit(MainlineEvent.MainlineVerified event);
 
+    void visit(MainlineEvent.MainlineRecovered event);
+
     void visit(MainlineEvent.LandingBegun event);
 
     void visit(MainlineEvent.LandingAbandoned event);

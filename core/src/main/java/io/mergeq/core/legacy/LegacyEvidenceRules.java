@@ -35,6 +35,11 @@ final class LegacyEvidenceRules extends EvidenceRules {
     }
 
     @Override
+    public boolean reportsRecovery() {
+        return false;
+    }
+
+    @Override
     public boolean distinguishesTimeouts() {
         return version >= RulesVersion.V4;
     }

@@ -7,7 +7,10 @@ import io.mergeq.core.command.CommandVisitor;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.model.Internal;
+import io.mergeq.core.state.ClusterState;
+import io.mergeq.core.state.NotificationState;
 import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
 
 /** Passes a command to the manager that applies it: that of the sessions, or one of the addressed queue. */
 @Internal
@@ -180,6 +183,26 @@ public final class CommandDispatcher implements CommandVisitor<CommandRejectedEx
     public void visit(Command.RevokeUserSession revocation) {}
 
     @Override
+    public void visit(Command.AddReceiver command) {
+        updateNotifications(state -> state.addCursor(command.cursor()));
+    }
+
+    @Override
+    public void visit(Command.AdvanceReceiver command) {
+        updateNotifications(state -> state.advanceCursor(command.cursor()));
+    }
+
+    @Override
+    public void visit(Command.RemoveReceiver command) {
+        updateNotifications(state -> state.removeCursor(command.receiver()));
+    }
+
+    @Override
+    public void visit(Command.RecordProblems command) {
+        updateNotifications(state -> state.recordProblems(command.begun(), command.endedNumbers()));
+    }
+
+    @Override
     public void visit(MainlineCommand mainline) throws CommandRejectedException {
         mainline.accept(queue.landings);
     }
@@ -192,5 +215,10 @@ public final class CommandDispatcher implements CommandVisitor<CommandRejectedEx
     @Override
     public void visit(Control control) throws CommandRejectedException {
         queue.controls.applyControl(control);
+    }
+
+    private void updateNotifications(UnaryOperator<NotificationState> update) {
+        ClusterState cluster = queue.state.cluster;
+        cluster.notifications = update.apply(cluster.notifications);
     }
 }

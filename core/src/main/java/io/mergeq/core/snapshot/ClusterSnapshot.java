@@ -4,6 +4,7 @@ import io.mergeq.core.model.RemovedQueueLosses;
 import io.mergeq.core.model.SessionId;
 import io.mergeq.core.model.WorkerSession;
 import io.mergeq.core.state.ControlRequests;
+import io.mergeq.core.state.NotificationState;
 import java.util.List;
 
 /**
@@ -24,4 +25,5 @@ public record ClusterSnapshot(
         List<SessionId> closedSessions,
         List<String> drainedWorkers,
         List<RemovedQueueLosses> removedQueueLosses,
+        NotificationState notifications,
         List<QueueSnapshot> queues) {}

@@ -31,6 +31,7 @@ public final class ClusterSnapshotConverter {
                 List.copyOf(cluster.closedSessions),
                 List.copyOf(cluster.ledger.getDrainedWorkers()),
                 List.copyOf(cluster.removedQueueLosses),
+                cluster.notifications,
                 cluster.queues.values().stream()
                         .sorted(Comparator.comparing(queue -> !queue.getName().equals(QueueName.DEFAULT)))
                         .map(QueueSnapshotConverter::createSnapshot)
@@ -42,6 +43,7 @@ public final class ClusterSnapshotConverter {
         cluster.initialized = snapshot.initialized();
         cluster.epoch = snapshot.epoch();
         cluster.controls = snapshot.controls();
+        cluster.notifications = snapshot.notifications();
         cluster.timeMs = snapshot.timeMs();
         // Releases up to 0.5 store the counter only with their one queue.
         cluster.nextSequence =

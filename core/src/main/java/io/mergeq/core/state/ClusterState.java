@@ -43,6 +43,7 @@ public final class ClusterState implements ClusterView {
     final Map<ChangeId, QueueState> queuesByChange = new HashMap<>();
 
     public ControlRequests controls = ControlRequests.EMPTY;
+    public NotificationState notifications = NotificationState.EMPTY;
     public boolean initialized;
     public long epoch;
     public Rules rules;
@@ -134,6 +135,11 @@ public final class ClusterState implements ClusterView {
     @Override
     public ClusterLedger getLedger() {
         return ledger;
+    }
+
+    @Override
+    public NotificationState getNotifications() {
+        return notifications;
     }
 
     @Override

@@ -33,6 +33,8 @@ public interface ClusterView {
 
     ClusterLedger getLedger();
 
+    NotificationState getNotifications();
+
     /** Returns the queues in order of their names. */
     Collection<QueueView> getQueues();
 

@@ -37,6 +37,11 @@ public class EvidenceRules {
         return true;
     }
 
+    /** Returns whether the check that ends a breakage has an event of its own type. */
+    public boolean reportsRecovery() {
+        return true;
+    }
+
     /** Returns whether a check's timeout differs from its other failures. */
     public boolean distinguishesTimeouts() {
         return true;
