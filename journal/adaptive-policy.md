@@ -214,3 +214,48 @@ an outage, a worker or the mainline counts neither for beliefs nor for priors.
 
 A restarted coordinator relearns the priors from up to 5,000 recent final changes, and the evidence from the builds of the
 pending ones. The rates of conflicts and intermittent defects start again from their defaults.
+
+## Exact rules and limits in release 0.6
+
+### Outcome model
+
+A build can fail for five reasons: a defect in a change, a defect that shows in only some builds (*intermittent*), a conflict
+between two changes, a missing change that another one needs, or a flake. The planner keeps a probability for each, and updates it with every result.
+
+- A passed build is evidence for every change in its tree, even if its path is refuted later.
+- Failed builds that name the same target are explained together. The planner weighs every combination of causes, or the likeliest ones if there are many.
+- A hint counts as much as hints have been right so far. It influences which builds run, but never a verdict.
+- A failure that was attributed to an outage, a worker or the mainline does not count.
+
+A new change's probabilities follow from its size, author and targets, and from recent outcomes. A restarted coordinator learns them again from the latest 5,000 final changes.
+
+### Candidates
+
+Each change produces its candidate builds on demand, and one heap merges them.
+
+- **Paths** come in descending probability.
+- **Hedges** repeat a running path where flakes are likely and delay is costly.
+- **Probes** test a change whose paths are all unlikely, together with a random share of its dependencies. On a
+  busy target, the probes of many changes locate several conflicts in one round, where paths would find one after another.
+
+### Allocation
+
+A candidate's value is the delay that it is expected to save, divided by the slot time that it is expected to waste.
+
+- A build saves delay if it decides its change, or if it tells dependents early that a change will not land.
+- An early result counts more while a late descendant has no build of a likely path.
+- Delay counts for the change and for all that wait behind it. It counts far more for changes that are already late or are urgent.
+- A build must reach a minimum value, which rises as the last slots fill. Slots can therefore stay idle.
+- A running build is stopped when a candidate several times as valuable needs its slot. The planner learns how long builds take to stop. The longer that is, the fewer it stops, and none on a CI that cannot cancel.
+- When slots are scarce, the front of the queue comes first, so a backlog drains. The first change outranks everything, so none starves.
+
+### Changing the policy
+
+The tuned constants are in `PlannerParameters`, and those for overload in `GroupingParameters`. Two nearly equal policies differ by about 7% on one `peak` workload and by 20%
+on a `mixed` one, so compare variants on at least 200 paired seeds. The first command prints each variant's change with a 95% confidence
+interval. The second searches for better values, which takes about 50 hours of CPU time.
+
+```sh
+benchmarks/run planner-compare --profiles mixed,peak --seed-count 200 default flakeWeight=4 hedge.duration=0
+benchmarks/run planner-tune --steps 10000 --first-seed 1000
+```

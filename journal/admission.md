@@ -72,3 +72,19 @@ Coordinators that share their cores pass nothing to each other, because the slow
 - A follower has the tip's graph only after its own run. Shortly after an input has landed, a branch that is submitted there waits for that run.
 - A push that includes an edit of an input waits for one run.
 - A direct push repeats the analyses that are waiting. They keep their positions.
+
+## Exact rules and limits in release 0.6
+
+### Concurrent runs
+
+A coordinator runs as many commands at once as three quarters of its cores, for all its queues together. It starts fewer if they would need more than half of the memory that its heap leaves,
+judged by the latest runs. Each needs a checkout on the disk, which is deleted after 10 idle minutes. To allow fewer, restrict the coordinator's cores, as with systemd's `AllowedCPUs`.
+
+- The runs of urgent pull requests start first, and then the landers'. They have one more slot of their own.
+- Repositories share the other slots equally. In each, the oldest submission goes first, and those of low priority last.
+- Runs that find no slot go to the coordinators on other machines, so all need the same tools. One that fails there is repeated.
+- `target_timeout` applies to the run alone. Waiting has no limit, and never gives a change all targets.
+- Without a sandbox, or with writable paths in it, runs can share files. A queue's runs then overlap only if the command names its inputs. `{"contents": ["**"]}` is enough.
+
+A waiting pull request shows `Not queued yet: waiting for the analysis of its targets since TIME`, and has no change yet. Its latency counts from that time.
+The metric `target_commands` shows the backlog.

@@ -87,3 +87,34 @@ stack, so only refusing every approval against another branch would exclude it.
 - The completion of a parent and the admission of its child can both retarget the child. Of 20 concurrent requests, Gitea answered 19 with status 409, on which mergeq removed
   the label. It now reads the base again. This explains a timeout of `GiteaHostIT`, although that run's files were gone.
 - The default branch's name was cached for 2 s, so a pull request that was read just after a rename was withdrawn. Its own response now invalidates the cache.
+
+## Exact rules and limits in release 0.6
+
+### Updating the branch
+
+An approval still counts after "Update branch", a merge of the base branch or a rebase, if the diff is the same and the repository's rules keep it. On GitHub, they must neither dismiss stale approvals
+nor require an approval of the last push. Any further edit needs a new approval, including the resolution of a conflict and an edit that a later commit undoes. So does an update of a pull request that was approved against another branch.
+
+### Stacked pull requests
+
+A reviewer of the child saw only its diff against the parent. If that diff may have omitted commits that would now land, the status asks for a new approval. That happens if:
+
+- the child adds more than one commit to its parent. Squash it before the review, or have it approved after the parent has landed;
+- the parent does not land, or you reopened the child, or changed its base before it was queued;
+- the parent was force-pushed or reopened after the approval, or was not open at that time;
+- another branch may have taken the name of the parent's branch, which on Gitea includes a parent that somebody merged before the child was queued; or
+- on Gitea, the diff was empty, or the parent's base changed after the approval and before both were queued.
+
+### Pull requests that share commits
+
+A pull request that contains the commits of a queued one is built on top of it, and is queued again by itself if that one does not land.
+One that is entirely contained in a queued one waits, and shows as merged when that one lands with its edits. The queue lists its change as `empty_diff`.
+Two pull requests with the same head commit show the same status, because a status belongs to a commit. It is that of a queued one, or else the latest.
+In a repository with several queues a verdict therefore names its branch, as in `Failed for release/1`.
+
+An approval counts only if its diff showed everything that would land. The host's diff starts where the branch left its base, so it hides an edit that undoes an inherited
+commit, such as one of a queued or squashed pull request. The status then names the files. Rebase onto the base branch, and request a new approval. Any edit of an inherited commit's lines has this effect if:
+
+- it was approved against the queue's branch while that commit was queued, or after it was squashed;
+- that commit was pushed directly after the approval, or at most 30 s before it. A new approval then suffices; or
+- on GitHub, that commit is not the first of its parent, and the parent had no review of it before the child's approval. Have the parent reviewed first, and the child again.

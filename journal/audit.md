@@ -568,3 +568,17 @@ More would have fit on an idle machine. They took 132 s to start. The leader was
 - The queue drained after 467 s. Of 12,021 changes, 11,232 landed, 674 failed and 115 were cancelled. None was falsely rejected.
 - `mergeq verify --strict` exited with status 0, over 149,475 events, 33,314 responses and 48,817 builds, of which at most 8,000 ran at once.
 - An acknowledgement took 171 ms at p50 and 11.3 s at p99.
+
+## Exact rules and limits in release 0.6
+
+### Audit
+
+`audit/run [--scenario NAME] [--mode simulated|git] [--seed N]` shares no code with mergeq and uses only its public interfaces. It
+records every request, the workers' activity, the remote's history and what each build saw. It then prints the cases and violations of
+each property in `audit/checks/promises.py`.
+
+Its scenarios, which `--help` lists, cover crashes, partitions, link faults, changes of the coordinators, restores, upgrades, build incidents,
+held suspects, required jobs, CI jobs, pull requests, shadow mode, the rotation of secrets and size limits.
+
+A full run takes about 90 minutes and needs Python 3.10, bubblewrap, `gitea` and 16 idle cores. Exit status 1 means a violation or an aborted run, and 3 that a clock step made the run invalid.
+`--check RECORD` checks the record of a failed run again.

@@ -8,7 +8,7 @@ on `peak`, but 76 to 112 on profiles with bursts, flaky periods or very wide cha
 
 Figures are mean p99 in simulated minutes, on seeds 1 to 12 or fewer. A percentage with a standard error is the paired change in
 the mean latency from p96 to p99.8. Rows were measured at different stages, so compare only within a row.
-[Performance](../docs/performance.md) has the evaluation on seeds 101 to 110.
+[Past measurements](past-measurements.md) has the evaluation on seeds 101 to 110.
 
 ## Design
 
@@ -71,3 +71,13 @@ builds of the changes that blocked the slowest landings, and by running the old 
 `peak` did not improve. Most of its slowest landings wait for a long build that could start only after a conflict was located, 30
 minutes or more after submission. Checks of the mainline now also take 1% of the budget. With scarce slots the new policy is
 worse than the old one: 78 against 82 to 88 on `low-budget`, also with the old weights. The cause was not found.
+
+## Exact rules and limits in release 0.6
+
+### Bounded cost
+
+The planner's cost grows with the budget, not with the length of the queue.
+
+- It models only the front of the queue: three changes per slot, and more while slots are idle. On one target, it models between 64 and 2,000 changes,
+  depending on the budget. Later changes on that target wait without a build.
+- Each round does a bounded amount of work, and then funds builds from the values that it has.

@@ -106,3 +106,53 @@ submitted alternately on 6 loaded cores, took 8.2, 7.0 and 7.2 s with de8b791, a
 
 The gap with 30,000 refs remains. In one loaded trace on a copy of Django, the fetch took 0.14 s and the pin 2.4 s, of which 1.9 s was
 the server's connectivity check over all refs. Only accepting a change before its pin would avoid that, and could lose its commits.
+
+## Exact rules and limits in release 0.6
+
+### Submitting a branch
+
+| If the branch | Then |
+| --- | --- |
+| was submitted with the same `--id` | Nothing happens. If the branch has moved since, use a new id |
+| is already pending at the same commit | You get the id of that change |
+| is already pending at another commit | The new change replaces the old one, at the end of the queue. Only its submitter or an administrator may do this |
+| conflicts with the mainline, or changes nothing | It fails at once, as `merge_conflict` or `empty_diff`. With merge commits, new commits land even if they modify no file |
+| contains commits of a pending change | It is *stacked* on that change, and fails if that change does not land |
+| is at the commit of another branch's pending change | It fails at once as `empty_diff` |
+| is at an earlier commit of a pending change | It waits. It fails as `empty_diff` if that change lands, and is built otherwise, in its order of acceptance. It lands first if it is urgent, or if that change is submitted again. To land both separately, submit the parent first |
+| contains commits that landed squashed | Only the other commits land, so you rarely need to rebase. Commits that were reverted land again, or the branch is refused with the command that repairs it |
+| contains commits that failed or were cancelled | They become part of the new change |
+| contains two unrelated pending changes | It is refused until one has landed |
+| shares no history with the mainline, left it over 500,000 commits ago, or has over 5,000 commits or 2 MiB of commit messages | It is refused |
+
+With several queues, `submit` compares them with the remotes of the clone that it runs in, because two repositories can both have a branch `fix`:
+
+| In a clone of | Without `--queue` | With `--queue` |
+| --- | --- | --- |
+| The cluster's own repository | `default`, unless the branch is based on another queue's branch, such as a backport. Then it is refused, as it is if the clone has fetched such a branch but lacks `origin/HEAD` | Refused if that queue serves another repository |
+| Another repository with queues | Its only queue. With several or a pattern, it is refused | The same |
+| Any other repository, or outside a clone | `default` | That queue |
+
+`--expected-commit` skips this comparison. `--priority low` lets other changes go first.
+
+### The own diff
+
+A change's *own commits* are those of its branch that are not on the mainline, not in a pending change, and not listed in the
+`Mergeq-Commit` trailers of a landed commit. Its diff is fixed at submission, and checked again before the push.
+
+### The commit
+
+| Part | Value |
+| --- | --- |
+| Diff | The change's own diff, without that of its stack parents, merged onto the mainline |
+| Author and date | Those of the branch's oldest own commit. Other authors become `Co-authored-by` trailers |
+| Message | The messages of its own commits, oldest first, without merge commits |
+| Trailers | Those of all its commits, then `Mergeq-Submitter`, those of a group, a `Mergeq-Commit` for each own commit, and `Mergeq-Change-Id`. A `Mergeq-` trailer that an author wrote is quoted |
+
+`repository.landing` selects merge commits, the committer and signing. With merge commits, a branch with a `Mergeq-` trailer is refused,
+unless a cherry-pick has copied it from a commit that landed on the same branch. So a merge of one queue's branch into another's needs squashing or a direct push. `git log --first-parent` omits such copies.
+
+- Merges follow `.gitattributes`, so `merge=union` and `merge=binary` work. Custom merge drivers do not.
+- A change that does not merge with a pending one fails only once that one has landed.
+- A squashed change that modifies no file fails as `empty_diff`. If it has a stack child, it lands as an empty commit instead.
+- With merge commits, a change that modifies no file lands if it has new commits, such as one of `git merge -s ours`. It is built on all targets.

@@ -41,3 +41,15 @@ Every coordinator serves the page at `/`. `mergeq web [ID]` prints a link that s
 can also paste your token, or sign in through the code host. The browser stores only a session, which lasts at most 7 days and ends
 if your token is revoked. Signing out ends it on every coordinator, together with any copy, such as the session of the `mergeq login` from
 which you opened the page. That needs a majority of the coordinators, and the page warns if none answered.
+
+## Exact rules and limits in release 0.6
+
+### The web page
+
+A session lasts at most 7 days, and ends if your token is revoked or the cluster is restored from a backup. If you opened the page from a `mergeq login`, signing out ends that login too.
+
+### Signing in
+
+Members of that team are administrators. A user sees the queues of the connected repositories on that host that the user may read if they are private, or write if they are public.
+A user with no such repository is refused. In a further repository, only writers can cancel their changes, and only a permission as its collaborator or team member counts. A session lasts up to 12 hours, and a revoked right ends within 30 s. While the host cannot confirm a session, its requests get status 503, so keep an
+administrator's permanent token for outages.

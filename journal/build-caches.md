@@ -60,3 +60,37 @@ With warm caches, a test that depends on a deleted file outside the repository s
 An empty `$HOME` for checks of the mainline would cover every tool, but not a remote cache. A
 cold check could also exceed the timeout, or pass where a landed change has damaged the cache and every other build fails. Checks therefore
 keep the cache, and get a new checkout and a setting for each of Bazel and Maven.
+
+## Exact rules and limits in release 0.6
+
+### Caches
+
+A build finds in `$HOME` what earlier passed builds wrote there, such as `~/.m2`, but only if their code has landed or is among its own dependencies.
+Each branch of each repository has its own caches. So an untested change cannot corrupt another's cache, and each slot's builds start cold until one of them has landed.
+
+`$HOME` is an overlay file system over `caches/` in the worker's data directory, which must be on a local file system such as ext4 or XFS.
+
+- Allow disk space for one cache per slot, plus what nine builds write.
+- A build whose changes modify over about 5,000 files adds nothing to the cache. Over about 12,000, it reports no failed targets or hints either.
+- With ccache 4.7 or later, a build also gets what other slots have compiled for landed code, or are compiling for its dependencies.
+  mergeq sets `CCACHE_REMOTE_STORAGE` for that, so name your own remote storage in that variable, not in `ccache.conf`.
+- The cache survives a restart of the worker, but not a reboot or a move of the data directory. To delete `caches/` or a data directory, wait until no build runs, and first run `chmod -R u+rwX` on it.
+- Renaming a directory from an earlier build fails with `EXDEV`, as between file systems. `mv` still works.
+
+### Cached test results
+
+A cached pass would hide that something outside the repository has broken the mainline. A check of the mainline therefore
+runs its tests again:
+
+| Tool | What mergeq does for a check |
+| --- | --- |
+| Make, and others that compare modification times | Writes every file of the checkout again |
+| Bazel | Adds `test --nocache_test_results` to `~/.bazelrc` |
+| Maven | Adds `-Dmaven.build.cache.skipCache=true` to `MAVEN_OPTS` in `~/.mavenrc`, for the build cache extension |
+| Go | Adds a unique setting to `GODEBUG`, which Go ignores except in the key of a test result |
+| Gradle | Adds a script to `~/.gradle/init.d` that marks every test task as out of date |
+| Others | Nothing. Turn their result cache off in your command when `MERGEQ_CHANGE_ID` is empty |
+
+A check also has that Maven option in `MAVEN_OPTS` and `-count=1` in `GOFLAGS`, unless you add the variable or a file of the checkout names it.
+It leaves a variable unset for which the project or the command has a default, as in `GODEBUG ?= x` or `${GOFLAGS:-x}`. If that leaves neither Go variable, pass `-count=1` yourself in a check.
+If builds share their `$HOME`, as without a sandbox, a check gets a `$HOME` and a `GRADLE_USER_HOME` that hold these settings and links to everything else.

@@ -39,3 +39,31 @@ retries for 2 minutes and then cancels the build itself, which the queue records
 Logs in the Raft log would put up to 1 MiB per build in front of landing commands, and into snapshots. Logs on the worker
 disappear with it. Neither was built. A log can be recomputed, so workers send it to every coordinator outside Raft, without
 fsync. Only a failed build waits for a majority; a passed build is on the path to landing and does not wait.
+
+## Exact rules and limits in release 0.6
+
+### Checkouts
+
+A worker keeps one mirror of each repository, and reuses one checkout per slot and branch. Before each build it removes every untracked or ignored
+file, so keep build caches under `$HOME`. Unchanged files normally keep their modification times.
+
+- The checkout has the whole history and the tags, a detached `HEAD`, and no remote. The queue's branch, also under `origin/`, is at
+  `MERGEQ_MAINLINE_COMMIT`. With 100 tags or more, the tags are those of the change's submission or the latest direct push, or newer.
+- The worker fetches submodules, unless they have `update = none`. It uses only URLs that the mainline's `.gitmodules` lists, because a change could otherwise
+  read any repository with the worker's credentials. To add a submodule, put its `.gitmodules` entry in an earlier change. Its builds wait until that has landed.
+  A new nested submodule needs such an entry too, with a path that does not exist, and so does one that has `update = none` on the mainline.
+  If the server has pruned the mainline's commit of a submodule, the entries of that submodule's default branch count instead.
+  A submodule at a local path must also be beside a local repository. If a submodule's server is down or needs over 10 s, a worker that has the commit uses the tags that it last fetched.
+- No submodule or `.lfsconfig` may name another repository of the cluster, even on the mainline. To permit one, add its URL to `readable_repositories` of the repository that uses it.
+  mergeq compares the last two segments of the path, on any host. It does not recognize a former name, so do not rely on this if the workers' account can read every repository.
+- Git LFS files have their content, for which workers need `git-lfs`. Only the mainline's `.lfsconfig` can name another LFS server, so add that in an earlier change.
+  If a change edits a submodule's `.lfsconfig`, that of the submodule's default branch applies.
+- If the server of a submodule or of Git LFS keeps refusing a download for another reason than an outage, the builds are lost until the change fails as `builds_lost`.
+
+### Logs
+
+A log holds standard output and standard error. Beyond 1 MiB, it keeps its first 256 KiB and last 768 KiB. Every user of the cluster can read every log.
+
+The worker sends the log to every coordinator when the build ends, so a build whose worker is killed has none. Each coordinator keeps
+the newest 4 GiB of logs of failed builds and 1 GiB of others, including their test results, as gzip files under `build-logs/v1/` in its data directory. They are
+not backed up, and you may delete them.

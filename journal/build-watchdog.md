@@ -68,3 +68,14 @@ With 300 branches on the code of de8b791, every run passed:
 | New | 1, 2, 3, 4 | 54, 61, 69, 69 | 176, 235, 263, 237 | 17, 32, 0, 58 |
 
 On commit dad1a4a, seed 1 passed with 62 faults in 192 s and a longest wait of 47 s.
+
+## Exact rules and limits in release 0.6
+
+### Stopping a build
+
+A slot is released only when no process of its command is left. A checkout in progress finishes in the background. A cancelled or timed-out build gets `SIGTERM`, and `SIGKILL` after 5 s.
+Processes that outlive the command, such as a Gradle daemon, are killed, so do not let builds share one. A watchdog process kills
+the build when the worker dies, or before the lease of a paused or disconnected worker ends.
+
+mergeq recognizes a build's processes by an inherited resource limit, `RLIMIT_LOCKS`. Without a sandbox, `sudo` can reset it. Neither such a process nor
+a Docker container is killed, so stop those in a `trap` on `TERM`.

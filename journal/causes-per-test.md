@@ -1,7 +1,7 @@
 # Causes per test
 
 All failures of one target looked alike, so on a deep queue one conflict hid the next, and they were found one after another.
-[Performance](../docs/performance.md#with-and-without-test-reports) has the results. This page has the decisions.
+[Performance](past-measurements.md#with-and-without-test-reports) has the results. This page has the decisions.
 
 ## Design
 
@@ -62,3 +62,19 @@ landed intermittent defects changed by -0.89 (0.51) from 27.5. `flaky-targets` w
 - Holding a suspect after 2.5 build durations instead of 6: -2.9% (3.3), and failures took 40 to 70% longer.
 - A screening of ten parameters on 32 seeds of `wide-flaky` found three effects of about 3% (2.0). Together they gave +1.6% (1.7) on other seeds of five profiles, so no parameter was refitted.
 - Keeping a failing build only on paths above 2%: an unlikely path was funded, stopped at its failure, and funded again.
+
+## Exact rules and limits in release 0.6
+
+### Test results
+
+With test reports, two defects on one target no longer look alike.
+
+- Each test of a target is explained separately, from the moment its failure is reported. A test that has flaked before is weaker evidence than one that has not.
+- A failed build that runs to its end counts as a pass of its other tests and targets. A known defect in the tree therefore hides no other.
+- A build that has reported a failure continues while it still tests its own change, and is stopped once another build is worth more. A stopped build is `cancelled`, and
+  its failures guide speculation but decide nothing. The builds that a verdict needs run to their end, because only an exit status counts.
+- If a build passes after a reported failure, as when the command retries or ignores the test, later failures of that test count only once their build has failed.
+- If flakes and defects have failed builds at different times, the time of a failure is evidence.
+- A build that skips passed targets is valued by its shorter duration, which the planner learns.
+
+A failed test without a target counts only at the end of its build, like any failure that names no target.

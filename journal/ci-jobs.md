@@ -64,3 +64,37 @@ While the CI system fails, builds go to the workers and jobs that are running:
 | A launch and its retry are refused | Cancels the builds without a job, and tries one launch at a time until one succeeds |
 | A build has waited for a tenth of `start_timeout`, and a permanent worker is idle | Moves the build to that worker |
 | No job has started for `start_timeout` | Withdraws all tickets, and launches one job at a time until one starts |
+
+## Exact rules and limits in release 0.6
+
+### Running builds on your CI system
+
+A ticket is useless without the token in `/etc/mergeq/ci`, so it may appear on the CI system's pages. Whoever has both can report
+a passing build, so run no other code from submitters under the account that runs `mergeq job`.
+
+| Recipe | Launches a minute | Tested against |
+| --- | --- | --- |
+| Buildbot | 600 | Buildbot 3.7 |
+| GitHub Actions | 8 | Only a test server and actionlint |
+| Buildkite | 40 | Only a test server |
+| Jenkins | 120 | Only a test server |
+
+- A job takes further builds until it is idle for a minute or four hours old. The CI system's timeout must exceed that age plus twice the build timeout.
+  It also takes no further build if none has passed within that minute after a failed check, because its machine may be broken.
+- Give jobs a `--data-dir` that outlasts them, because it holds their mirrors and caches.
+- At 8 launches a minute, going from no jobs to 800 takes 100 minutes. With such a limit, let permanent workers cover the base load; their slots are used first.
+- A job exits with status 0 whether its builds pass or fail. A job that the CI system runs twice gets its build only once.
+- While the CI system refuses launches or starts no jobs, builds go to the workers and jobs that are running. The leader tries one launch at a time until one works.
+
+To try Buildbot on one machine, install Debian's `buildbot` and `buildbot-worker`, and run this in a checkout:
+
+```sh
+MERGEQ=./mergeq recipes/buildbot/start /tmp/buildbot 8010 .mergeq/worker/worker.yaml 4 &
+until [ -e /tmp/buildbot/launcher.yaml ]; do sleep 1; done
+./mergeq cluster up --launcher /tmp/buildbot/launcher.yaml --repository URL --build-command 'make test'
+```
+
+### Activity log
+
+`activity.jsonl` in a worker's data directory records what it really started and stopped. It rotates at 32 MiB, and seven older files
+are kept. Records survive `kill -9`, but are not synced to the disk.

@@ -59,3 +59,16 @@ Branches of one repository each find a failing worker by themselves.
 A round visits only the queues that have had an event, are due, or have said from how many free slots they would fund a build. With 100 active queues it takes 0.06 ms at the median and 4 ms at p99, on a busy machine.
 After a burst of 20,000 normal changes into one queue, p99 is 5 ms without groups and 14 ms with them, where p99.9 is 114 ms. All queues share that thread.
 A queue that has never had work has no planner. A new planner takes 23 kB, and keeps what it learns while its queue is idle.
+
+## Exact rules and limits in release 0.6
+
+### Several queues
+
+`ClusterPlanner` gives each queue its own planner when the queue first has work. A round visits only the queues that have had an event, are due, or can use a free slot.
+
+- All queues pay one price for a slot, so spare slots go to the most valuable candidates of the cluster.
+- From 0.6 pending changes per slot, a queue pays less the fewer slots it uses for its weight. A small queue therefore keeps its hedges beside another's backlog.
+- Queues take their turns in ascending order of slots per weight, so backlogs get slots in proportion to their weights. If no slot is about to be free, the largest user
+  stops its least valuable build for a much better one of a smaller user. A queue with required jobs, or with groups, waits for the next free slot instead.
+- A queue forms groups only if it is overloaded at the most slots that it could get.
+- Each queue learns its own probabilities and durations, and needs its own evidence for a verdict. An exception rebuilds only its planner.

@@ -115,7 +115,7 @@ rounds take 53% of it, the planner's observation of transitions 15%, sending sta
 worsen under overload. Preparation reaches its 100 ms limit, so most planning runs in one piece again. And two thirds of the
 starts' cost is in answers to heartbeats, which resend each build that the heartbeat did not list.
 
-With the planner on its own thread, 8d526e9 sustains 800 and fails at 1,200; `docs/performance.md` has the runs up to 800. At 1,200, between
+With the planner on its own thread, 8d526e9 sustains 800 and fails at 1,200; `past-measurements.md` has the runs up to 800. At 1,200, between
 9,540 and 20,439 requests failed, and one worker reached 128 MiB. The planner
 thread is 24, 50 and 65% busy at 200, 600 and 800, which extrapolates to 98% at 1,200. It never shows that much: the backlog
 grows to between 15,000 and 19,000, and the leader's threads then took 5.7 cores for Shenandoah (184 cycles in 80 s, none
@@ -211,7 +211,7 @@ follow the contention, and only the third pair's refund benchmark finished withi
 | Failed requests, with the warm-up | 155, 0, 0 | 1,276, 135, 0 |
 | Leader's cores | 2.4, 2.5, 2.8 | 4.1, 3.7, 3.1 |
 
-The figures in `docs/performance.md` compare d69b694 with b2cd698 on 8-core machines instead. Those were nearly saturated, which
+The figures in `past-measurements.md` compare d69b694 with b2cd698 on 8-core machines instead. Those were nearly saturated, which
 probably magnifies any extra CPU time. The p99 from funding to start rose from 20, 20 and 23 ms to 74, 64 and 75. Saturation was not measured again.
 
 Flight recordings of all coordinators, from three pairs of runs at 100 submissions a second, have 24% more Java CPU samples at ba0ae65

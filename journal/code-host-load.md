@@ -46,7 +46,7 @@ GitHub has no version of its settings, so all its labelled pull requests are sti
 
 ## Results and what remains
 
-The figures in `docs/performance.md` are one run, at a load average of 40 to 100 on 32 cores. There is no alternating comparison, and no complete run with 800 queued: opening that many took 10 minutes.
+The figures in `past-measurements.md` are one run, at a load average of 40 to 100 on 32 cores. There is no alternating comparison, and no complete run with 800 queued: opening that many took 10 minutes.
 
 - Idle traffic is 1,170 API requests an hour with 400 labelled, against the computed 1,080. Neither term depends on the number of pull requests, apart from the hourly full list.
 - A group is bound by Gitea. The check before landing sends 1,200 requests, whose idle times sum to about 110 ms per pull request: 50 for the pull request, 33 for its checks, 14 and 10 for the

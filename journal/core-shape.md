@@ -68,3 +68,26 @@ changes may pass a change, and the day for which a rewrite conflict is held.
 
 Layers replaced topics. Only three references pointed upwards, all to static queries of `ContainedChanges`, which became `Containers`. The cost is about 100
 package-private members that became public. The mutable ones are `@Internal`, which `ArchitectureTest` keeps out of other modules.
+
+## Exact rules and limits in release 0.6
+
+### The state machine
+
+The *cluster* has the budget, the workers' sessions, the quarantines on which two repositories agree, the epoch and the rules version. Each *queue* has its changes, mainline, required jobs,
+pause and outage. A command addresses one queue, by default the one named `default`. Change ids, sequences and build ids are unique in the cluster.
+
+A *build* tests one change, a *group* of changes or the mainline alone. It has a *run* for each required job, or one for the worker's own command. Only a run holds a slot.
+A run on the team's CI has no worker; the leader drives it.
+
+Each package of `core` uses only those above it in this table.
+
+| Package | Job |
+| --- | --- |
+| `model`, `command`, `event` | Immutable values, inputs and outputs |
+| `state` | The mutable state, the views that other modules read, and `Rules` |
+| `builds` | Funds, cancels and finishes builds, runs and groups, and records the passes that let a build skip targets |
+| `verdicts` | Lands, fails, holds and moves changes |
+| `attribution` | Records checks, quarantines and outages, and validates the evidence that the leader presents for a failure |
+| `managers` | Submissions, controls, landing intents and sessions |
+| `snapshot` | Copies and restores the state |
+| `legacy` | The rules of earlier releases |

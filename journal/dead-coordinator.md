@@ -67,7 +67,7 @@ After a recovery that lost a majority, build ids can repeat, so the first leader
 That was not enough; see [recovery-epochs.md](recovery-epochs.md).
 
 ## On separate machines
-[Performance](../docs/performance.md#restart-beside-a-dead-coordinator) has the restart times. The same two runs also recovered from a
+[Performance](past-measurements.md#restart-beside-a-dead-coordinator-1) has the restart times. The same two runs also recovered from a
 power cut without one machine (three and five coordinators) and from the loss of one of two voters, added a coordinator under TLS
 before its peers trusted it, and removed three of five. Each command took 1.1 to 1.5 s. `verify` first reported P6, because it did
 not know that a path may have four hedges.

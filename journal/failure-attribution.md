@@ -98,3 +98,85 @@ quarter of the usual duration, only checks start. Builds resume as soon as a che
 
 After two average build durations, changes are built again, because one of them may be the fix. Those that fail are held, as on a
 broken mainline. A queue with few changes treats every outage that way.
+
+## Exact rules and limits in release 0.6
+
+### When a change fails
+
+A *check* builds some targets on the mainline alone. A change fails as `build_failed` after these three results:
+
+1. A build of the change fails, and no dependency explains that.
+2. A check of the failed targets passes after that.
+3. A build of the change fails again, on a worker that is known to pass builds. If no such worker is active, another check comes first.
+   A CI job that has passed no build may be on a broken machine, so its failure counts only if the same job then passes the check too.
+
+On a busy queue, passes of other builds around the first failure show that the workers were healthy. The second failure may then start before the check, or be that of a dependent.
+A change collects these results while it waits for its dependencies. The event `failure_confirmed` names them.
+
+If the builds report tests, the two failures must have one in common. A failure whose dependencies turned out differently then counts too, if its message is the same.
+A test that is or may be flaky needs more failures.
+
+Checks count against the budget and take the next free slot, except that a repeated check leaves the last slot to a waiting change. Some run in advance, so that a verdict seldom waits for one.
+A check that exceeds the build timeout is split into smaller ones. If a change's own build times out, a check of all its targets does too, and only the parts pass, the mainline may have slowed down. The change is then held and retried for 24 hours,
+provided that such a build has fit into the timeout before, or the leader has run for less than a day since a restart. Otherwise the build counts as too large after three timeouts, and at least 2 minutes, and the change fails with that explanation.
+
+If the failed build's changes add dependencies, step 2 checks those too, and the change is held while one of them is broken. A check that has only new targets also builds
+one target of the mainline, so that it fails in an outage. It chooses among four, and avoids those that fail.
+
+A change may need an earlier one without saying so. If it fails while an earlier change on the same target is held or behind it, it is held as `prerequisite_held`
+and built again behind that change. It fails without waiting for a repair of the mainline if it also fails with each combination of the held changes. mergeq tries that for up to two of them,
+or up to 32 if the change does not merge. A change that the remote rejects waits for no repair.
+A dependency's merge conflict does not count against it.
+
+If a single target breaks and recovers between two checks, that looks like a flaky test, and a valid change can fail for it. It can also fail if two of its builds run in two short outages of one platform.
+
+### Infrastructure errors
+
+Exit with status 75 (`EX_TEMPFAIL`) when the build could not run for a reason outside the change:
+
+The build is `lost` instead of `failed`, and runs again, on another worker if one is free. A change fails as `builds_lost` only if
+8 builds in a row are lost, 3 of them after a check has passed. It must have been tried on several workers: all active ones, or 8. With only one, that suffices. Builds that run at the same time count once, and
+a worker's shutdown does not count. A change that has lost 8 builds in at least 5 incidents waits for its dependencies, one of which may be the cause, and its dependents wait for it.
+
+### A failing worker
+
+A worker is quarantined after up to five failures in a row that no single defective change explains. It takes fewer if the same builds pass elsewhere, and up to 15 where builds often
+fail on healthy workers too, or where the same changes do.
+
+Its recent failures then no longer count against any change, and it runs only checks. The quarantine ends when a check passes or the worker restarts.
+Unless other workers pass the same builds, at most a third of the workers are quarantined, and never the last one.
+With several queues, a quarantine applies to the queue whose builds failed. It applies to all queues while queues of two repositories quarantine that worker.
+
+### An outage
+
+In an outage, far more builds fail than usual, on unrelated changes. mergeq detects one after about 5 to 12 such failures, even if it spares some builds or has already ended.
+It discards those failures and builds the changes again, but only twice for one change if every build fails and no check does. The queue keeps its order and its passed builds.
+
+If builds of five unrelated changes that started at different times fail within 2 s, with no pass among them, as when a CI loses its runners, those failures are discarded without an outage.
+This ends for a change once eight of its failures have been discarded.
+
+While every build fails quickly, only checks start, and builds resume once a check gets further. After two average build durations, changes are built anyway, because one of them may be
+the fix. Those that fail are held, as on a broken mainline.
+
+### A broken mainline
+
+The mainline can break through a direct push, or without one, as when a certificate expires. A new
+cluster assumes that it is healthy.
+
+| Health | Meaning |
+| --- | --- |
+| `healthy` | A check has passed since the latest direct push |
+| `unverified` | That check has not passed yet. Changes land and fail as usual |
+| `broken` | More checks failed in a row than the target's flakes explain: three on a reliable target, seven on one without a history, ten on one that fails 30% of its builds. They run concurrently. On a reliable target, one check and the builds of three changes suffice. The timeout of a larger check counts only if one of its targets then times out alone. The timeout of `*` concerns only the changes that affect `*`, and ends once none is left and another check passes |
+
+If a push broke the mainline, the earlier changes on the broken targets are held at once, unless they are urgent. Any other change may be the fix, so it is
+built. It is held only if it fails on those targets on two workers, or twice on the only one, or keeps losing its builds. With 100 or more pending changes, such holds begin only after three average build durations, unless a push broke the mainline.
+
+A *held* change is still `pending`, with a `hold_reason`. It gets no builds, blocks only the changes stacked on it or that cannot pass without it, and can be
+cancelled or superseded. Checks continue on one worker after another, at most a minute after each failed one. When one passes, the changes that are held for its targets return to their
+order of acceptance. Until then, a later change that shares a target with a held one lands only once a failed check shows that it is the fix, or that the fault spares it. An urgent change does not wait for that check.
+
+A held change may still be the fix, so mergeq releases it for another attempt after two average build durations, and at least 30 s. That delay grows fourfold with each attempt, up to an hour.
+At most four changes are retried at once, and a retry waits up to an hour longer while another possible fix is in the queue.
+A branch that is part of a pending change is held until that change is final. It has no `hold_reason`; `mergeq explain` names that change.
+While that change is held too, the branch is retried if it may be the fix or a prerequisite. If it lands, that change later lands the rest. A change that is held as `rewrite_conflict` after a force-push fails as `merge_conflict` after 24 hours.

@@ -4,7 +4,7 @@
 
 With 100,000 files and the remote 50 ms away, the goals are 0.6 s until the command of a build with 14 dependencies, 0.7 s of a worker's CPU time for
 an empty build, and 170 ms for `mergeq status`. `benchmarks/run fixed-costs` measures all three. **None is met.** These are the medians of three
-alternating runs on 32 cores; docs/performance.md has each run.
+alternating runs on 32 cores; past-measurements.md has each run.
 
 | Measure | Release 0.5 | Now |
 | --- | --- | --- |

@@ -73,3 +73,50 @@ A change with dependencies on other targets is confirmed by a probe, which has n
 
 A failed check opens a fault, which stops the reuse of passes. On a real Bazel project with a 30% test, that made rebuilds run every target. A series of checks that fail only flaky tests now opens one once
 its probability is below 0.05, and the test's rate raises the number of checks that a breakage needs.
+
+## Exact rules and limits in release 0.6
+
+### Flaky tests
+
+A test is flaky once it has failed on a tree that then landed. `mergeq tests`, `GET /v1/tests` and the queue's web page list those of the latest 5,000 final changes, the most expensive first.
+
+| Column | Meaning |
+| --- | --- |
+| Runs | The builds that ran the test's target |
+| Flakes | Its failures in them, also in refuted and in passed builds. Those while a defective change failed this test are omitted, and so are series of 8 or more |
+| Slot time | That of the builds which its flakes failed. Several failed tests share a build's cost |
+| Delay | For each change, the time from its first flake to the pass that landed it. The delay of its dependents is not included |
+
+The list has up to 300 tests. It covers neither checks of the mainline nor failed groups.
+
+### Flaky tests and verdicts
+
+If only named tests fail a change's builds, it fails once flakes would cause as many failures less than once in 10,000 times. Its passes count in its favor.
+If its own builds do not suffice, those of its dependents count too, as failures only with the same message.
+
+| The failed test | Failed builds that a change needs if it always fails that test |
+| --- | --- |
+| Has flaked in about the last 300 runs of its target | 3 to 11, by its flake rate |
+| Has not, and at most 8 changes are pending | 4 to 6 |
+| Has not, its target has run fewer than 20 times, and no change depends on this one | 3 |
+| Any other | 2, as without reports |
+
+The further builds run only the failed targets, where the command reports each target's result. While other changes wait for the verdict, up to five run at once.
+A check of the mainline that fails only tests of the first two rows is repeated up to three times before it defers any verdict, and up to 12 must fail before the mainline is broken.
+
+### Quarantining a test
+
+```sh
+mergeq quarantine 'shop.CartTest#timing' --until 7d --reason "SHOP-123"   # repeat it to change the end
+mergeq quarantine                                                         # list
+mergeq quarantine 'shop.CartTest#timing' --end
+```
+
+Each build of the queue that is funded until then gets the name in `MERGEQ_QUARANTINED_TESTS_FILE`, or in a trailer on your CI. Checks of the mainline get it too, so a quarantine
+also ends a breakage by that test. Only an administrator quarantines a test, and a queue may have 200, with names of 12,000 characters in total. Upgrade all workers first, because those of release 0.5 get no list.
+
+The command must still run the test, report its result, continue after its failure, and leave that failure out of its exit status. The recipes do so. mergeq never overrides the exit status.
+
+- **At the start,** running builds continue with their old list. Their failures, and earlier ones, are discarded unless their reports show that this test did not fail.
+- **At the end,** a pass that has not landed is discarded unless its reports show that this test did not fail. A build with several jobs, or on your CI, cannot show that. A push in progress completes.
+- **In between,** a change that breaks the test lands. `mergeq quarantine` then shows a growing number of consecutive failures, except for runs on your CI. Fix the test or extend the quarantine, or the mainline is broken after its end.

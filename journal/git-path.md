@@ -57,6 +57,6 @@ only drop forecasts. Real git changes were run up to 9,000: in one run on 32 cor
 
 ## On 32 cores
 
-docs/performance.md has three alternating runs with 100,000 files. Landing one change fell from 1.33 to 0.76 s at the median, and landing 200 from 3.9 to 2.9 s. Both miss
+past-measurements.md has three alternating runs with 100,000 files. Landing one change fell from 1.33 to 0.76 s at the median, and landing 200 from 3.9 to 2.9 s. Both miss
 their goals. 200 submissions took 7.5 to 7.7 s with 279 to 287 connections, which meets the goal, but release 0.5 took 6.8 and 7.0 s with 411 connections in its two undisturbed
 runs. Batching therefore costs about 10% when cores are plentiful. In the run in which the host was short of CPU, release 0.5 took 16.4 s with 466 connections.

@@ -72,3 +72,38 @@ All runs used the default policy as it first landed, on three cores of a loaded 
 | `peak` at 2,400 an hour for two hours, seed 11, speedup 25, with a leader kill | Every promise held. p99 was 190 minutes, against 120 in the simulator. For 75 minutes near the end, passed groups waited behind defective changes while most slots were idle |
 
 `verify --strict` fails after a mere leader kill, because P4 stays unchecked without a recorded loss of quorum.
+
+## Exact rules and limits in release 0.6
+
+### Groups
+
+While slots are plentiful, every change gets builds of its own. A queue with 64 slots or more forms groups only when changes keep arriving too fast for several build durations, and not for one burst or the backlog after an outage.
+
+### Turning groups on and off
+
+```sh
+mergeq queue set default --max-group-size 32   # the most changes that one build may land
+mergeq queue set default --max-group-size 1    # every commit on the mainline is tested
+```
+
+A new cluster starts with 32, or with `--max-group-size` of `mergeq cluster init` and `cluster up`. A cluster that you upgrade from 0.5 keeps 1, and so does a restored backup of one.
+Lowering the size discards the larger groups that are not yet being pushed. An added queue starts with the size of the default queue. The default queue forms no groups while a worker of release 0.5 is connected, or in shadow mode.
+
+### What engineers see
+
+A change lists a group only while it runs or can land; `mergeq events` has the others, and `mergeq logs --build ID` their logs.
+
+### Landing
+
+If a member cannot land, the others are built again without it:
+
+| The member | What happens to it |
+| --- | --- |
+| Is cancelled, loses its approval, or is held | As without a group |
+| Becomes urgent | It gets builds of its own, so that it can land during a pause |
+| Does not merge, modifies no file, edits the required jobs, or makes the target graph invalid | It is *separated* |
+| Is refused by a `pre-receive` or `update` hook | Probes of the hook find it, and it is separated. If they find no single member, all are |
+| Cannot be checked on the code host for a minute, while the others can | It is separated |
+
+A separated change lands or fails from a build of its own. `mergeq explain` and the event `change_separated` give the reason.
+A stack child and its parent never land in one group.

@@ -57,3 +57,47 @@ These were the next steps after seeds 30001 and up, in order of importance. [A l
 5. Verdicts take 11% of the slots, and their checks 2%. A verdict on a held change, or counting a group's failure as the first failure, would save most of that.
 6. Admission without verification should depend on the density of conflicts.
 7. The group planner ignores hints and the price of a shared budget.
+
+## Exact rules and limits in release 0.6
+
+### What engineers see
+
+Under overload, the default policy first tests new changes outside the queue, in *probes* that land nothing. Later changes may overtake a change during that time.
+In a short burst, and in the backlog after an outage or a pause, the earlier of two conflicting changes still wins. With test reports, a failed probe clears the members whose targets have passed, so the queue needs fewer builds.
+
+### Under overload
+
+One build per change cannot serve a queue whose changes arrive faster than its slots finish builds. The policy then lands groups, and the sections above give way to this one.
+
+| The policy | When |
+| --- | --- |
+| Starts forming groups | At least 8 changes wait, and one build per arriving change would take over 72% of the slots for 4.5 build durations. With under 64 slots, also if over 3.3 changes wait per slot |
+| Stops holding new changes | That load is below 61%, and fewer than 1.65 changes wait per slot |
+| Returns to single builds | The changes from the overload have left their holds and groups, or 16 build durations later |
+| Forms no groups | `max_group_size` is 1; or failed builds name no target and the queue has over 32 slots; or it has seen each further member add over a third of its own duration to a build |
+
+With 64 slots or more and a load below 115%, a few probes of five changes first measure how long a group takes. The queue forms groups once one of them has passed soon enough.
+
+1. A new change is held, with the `hold_reason` `unverified`. A probe tests it with two to five others, and includes the recent changes that they may conflict with.
+2. If the probe fails, its failed target says which changes are suspects. The others are probed again, in smaller probes as they get older. A strong suspect is probed alone. If the probe has test reports, the members whose targets have passed are verified anyway.
+3. Verified changes enter the queue as a group of about ten. A group is a head with its own paths and hedges. A member that becomes a suspect is held again, and the groups that then need a new build are merged.
+4. A change that is expected to fail enters the queue alone, for the two failed builds and the check that a verdict needs. Every path omits it. It is held again if it passes, or if it keeps a passed group waiting.
+
+Probes, groups, paths, hedges and verdicts compete in one heap, by the age of their changes. One price of slot time sets the sizes and the thresholds. It rises with the load and with the candidates that find no slot.
+
+- **Order.** Later changes may overtake a held one, and so win a conflict with it. That applies only to changes that were accepted under a sustained high load, and that no fault has displaced. Any other change enters the queue in order, without verification. It is overtaken only once it has failed a build without any later change, and is expected to fail.
+- **Urgent changes** are never held, and get builds of their own.
+- **Faults.** Failures during an outage or on a broken target blame no change. The changes on a broken target stay held, and are probed at intervals in case one is the fix.
+- **A new leader** continues from the holds and the builds. If it has not followed the earlier probes, it probes the held changes again.
+- **Cost.** It models up to 12 changes per slot, and 1,000 per target. Later changes stay held until there is room.
+
+### Changing the policy
+
+For overload, lower the budget, and prefix the names with `grouping_`:
+
+```sh
+benchmarks/run planner-compare --profiles peak,layered --set BUDGET=400 --seed-count 12 default grouping_probeHazard=0.3
+benchmarks/run planner-tune --grouping --profiles peak,layered,mixed --set BUDGET=400 --max-latency-min 600
+```
+
+`ParameterAdjustments` replaces some of those values where groups take long, where failures name no target, and where builds have test reports. `grouping_adjustmentWeight=0` turns that off.

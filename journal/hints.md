@@ -44,3 +44,17 @@ changes as *hints*, in this order:
 `mergeq explain` and the web page show the hints, and the event log has them as `hinted_changes`. The planner uses the first two to
 choose builds. They are never evidence for a verdict,
 so a wrong hint cannot fail or land a change. A change that landed before the build started is never a hint.
+
+## Exact rules and limits in release 0.6
+
+### Hints
+
+A failed build may write the locations of its errors to `MERGEQ_ERROR_LOCATIONS_FILE`, one `PATH` or `PATH:LINE` per line. A path may be absolute, relative,
+or only the last components. The recipes do this for you.
+
+```sh
+make >build.log 2>&1 || { grep -oE '^[^ :]+:[0-9]+' build.log >"$MERGEQ_ERROR_LOCATIONS_FILE" || true; cat build.log; exit 1; }
+```
+
+From the first 200 locations, the worker finds up to 8 changes in the build that edited that code. `mergeq explain` shows these *hints*, and the planner uses them to
+choose builds. A wrong hint cannot fail or land a change.

@@ -91,3 +91,52 @@ stay on the heap until the thread `mergeq-history` has written them. A snapshot 
 
 An I/O error while applying an entry, such as a full disk, stops the coordinator. A snapshot file that is missing, corrupt or of
 an unknown version gives an error that names the file. RocksDB verifies each block of a table file whenever it reads that block.
+
+## Exact rules and limits in release 0.6
+
+### Files
+
+Pending changes are in memory. Final changes and events are in a RocksDB database under `history/`, which every start rebuilds
+from the snapshot and the log. The two share files through hard links, so keep the data directory on one file system that supports them.
+
+### Retention
+
+Final changes, sign-outs and uses of controls are kept forever, so a repeated id is always recognized. Of the other events, the latest 20 million are kept, which is 83 hours at
+12,000 changes an hour. Events have the same numbers on every coordinator, so a cursor survives a failover.
+
+### Formats
+
+The schemas are in `protocol/src/main/protobuf/mergeq/storage`. An *envelope* is a version byte, a Protobuf message, and the big-endian CRC-32C of both.
+The version is 1, except that the manifest has the queue's rules version.
+
+| Data | Format |
+| --- | --- |
+| Log entry | Envelope of `LogEntry`: a time and a batch of commands |
+| `queue.snapshot` | Envelope of `ClusterSnapshot` and the default queue's `QueueSnapshot`: sessions, controls, pending changes and builds |
+| `snapshot.manifest` | Envelope of `SnapshotManifest`: the history's length and files. Its version also covers the history rows |
+| `incarnations`, `addresses` | Envelopes of `Incarnations` and `Addresses` |
+| History files | A RocksDB 8.8 checkpoint. Loading discards rows beyond the manifest's length |
+
+In the history keys, numbers are 8 bytes, big-endian. `index` counts changes in the order in which they became final, and
+`state` is `L`, `F` or `C`.
+
+| Key | Value |
+| --- | --- |
+| `c` index | `FinalChange` |
+| `i` id | The change's `c` key |
+| `l` id | The id of the change with which the submission of this id was answered |
+| `s` state index | `FinalChangeSummary`, of the default queue |
+| `a` author state index | The same. A name is stored as its decimal count of UTF-16 code units, `:` and its text |
+| `t` queue state index, `b` author queue state index | `FinalChangeSummary`, of another queue |
+| `n` queue number | The `c` key of the queue's final change with that number, unless the number equals its index |
+| `d` queue sequence | For each removal of a queue, where the events and the final changes of its successor start |
+| `w` build | The event that funded a build or a run, and its queue, unless that is the default one |
+| `e` sequence | `QueueEvent`. The event of a final change holds only its id |
+| `o` sequence | `QueueEvent` of an operator control |
+| `q` sequence | The id of the change that was accepted or released with this sequence number |
+| `r` | For each epoch, its cursor offset and the last event sequence before it |
+| `u` | For each epoch that ended with the loss of a majority, its cursor offset and its last event that was known to be committed |
+| `v` session id | Empty. The session's user has signed out |
+
+Dependencies are not stored, because they follow from the order and the targets. From rules version 2, a
+build's assumptions are [Roaring bitmaps](https://github.com/RoaringBitmap/RoaringFormatSpec) of sequence numbers.

@@ -44,3 +44,13 @@ At `c8dd692` these were 7%, 16% and 12%, and the median errors at submission wer
 The estimated time assumes that the change lands. It is the median of up to 200 simulated outcomes, and its range runs from the 10th
 to the 90th percentile. The range ends in "or more" if there are too many dependencies to simulate: over 400, or over 200 direct ones.
 There is no estimate before a first change has passed and finished, or while the change waits for an operator.
+
+## Exact rules and limits in release 0.6
+
+### Explanations
+
+For a failed change, it names the build and the target, or the files of a merge conflict. If the change fails only
+together with another one, it names the probable change or up to five candidates. Both are estimates.
+
+The estimated time assumes that the change lands, and its range runs from the 10th to the 90th percentile. A change with hundreds of dependencies
+gets only a lower bound. There is no estimate until a first change has passed and finished, or while the change waits for an operator.

@@ -108,3 +108,56 @@ correctly and refused no branch, and a rolling upgrade with stacks pending lande
 - A new commit that applies a reverted change again in other files, with another author time, looks unrelated. A child of the old
   commits lands those too.
 - A commit that a force-push removes [before any coordinator has seen it](bugs/git-removed-direct-push-lands-again.md) is an ordinary commit of a later branch.
+
+## Exact rules and limits in release 0.6
+
+### After a revert
+
+A branch *inherits* a landed change if it contains that change's commits, as a stack child or a continued branch does. If the mainline has undone
+a hunk of that change and the branch still has it, the branch lands with the hunk or is refused. mergeq compares content, including renames, modes and binary files.
+
+| The mainline has | Result for a new submission |
+| --- | --- |
+| A commit with exactly the result of `git revert` | The reverted commits land again with the branch |
+| The same, but the change landed in a merge commit, or the branch merged its squashed commit before the revert | Refused |
+| A partial revert, one with other edits, or one in several commits | Refused |
+| Other edits of the change's lines or files | Only the own diff lands |
+
+A change that is already pending at the revert fails as `merge_conflict`. A branch that left the mainline after the landing, or that contains the landing's merge commit, inherits nothing: as in git, its diff lacks the change.
+
+### Refusals
+
+A refusal names the commit, the files and the command that repairs the branch; a pull request gets it as a comment. After a revert there are two commands:
+
+```
+to land those edits again, `git rebase --onto 66c9d423a44c 5086e98aa500`; to land the branch without them, `git rebase --onto 66c9d423a44c f1f6428102da`
+```
+
+Fetch the mainline, and run one on the branch. If it stops at a conflict, resolve that and run the rest of the command. Do not use a plain
+`git rebase main`: it skips a reverted commit, because the mainline's history has its patch.
+
+A branch is also refused if:
+
+- it merged the mainline after its parent landed squashed, git silently restored or duplicated something, and the branch still has that. Your own resolution of a conflict always counts;
+- it has an edit that is missing on the mainline, and a commit names that landing as reverted;
+- it contains commits that a squashed change has discarded, as with `git merge -s ours`;
+- it contains a reverted commit, and another commit has since repeated one of its hunks in the same file, or is a cherry-pick of it;
+- it contains a commit that a force-push removed, or a commit of a landed change that it removed. Two kinds of branch land again: the unchanged branch of a landed
+  change that the queue still knows, and one that has only removed direct pushes of one author;
+- after a restore or a recovery, it contains any commit that a queue with the same committer landed, and that the mainline lacks. Import another repository's with `git merge --squash`;
+- a reverted change in it cannot be separated from a later one;
+- it contains a reverted commit whose landing or revert happened in a period that a restore or a recovery has lost;
+- a `merge=union` file would gain lines of another change.
+
+### Direct pushes
+
+A pending change is marked landed if the new commits include its own commit, or one whose trailers have its id and its commits. A queue restored
+from a backup therefore lands nothing twice. If a merge includes its commit but none of its edits, the change fails as `merge_conflict` instead.
+
+After a force-push that removes commits, the changes on the affected targets are held until a check passes. If the check fails, the mainline is broken.
+A change that no longer merges, or whose stack parent was removed, stays held until the content returns or its author rebases it, and fails after 24 hours. With merge commits, so does
+every change that contains a removed commit. Its stack children are held with it, also new ones. Landed changes that the force-push removed are not pushed again; `mergeq status` shows the removed tip.
+
+The queue follows a force-push once it has pushed the ids of the removed commits, at most the newest 10,000, to a ref below `refs/mergeq/removed/`. Branches with those commits are then
+refused, also after a restore. A force-push of the default branch counts for every queue of its repository, and one of another branch only for that branch's queue. The ref keeps none of their content, and does not count for a commit that has returned to the mainline. A restored queue lists the commits that it has missed below `refs/mergeq/unseen/`.
+It also records a force-push that has removed landings while no cluster ran, unless the remote has pruned them. A commit that is pushed and removed before any coordinator sees it leaves no record.

@@ -40,3 +40,14 @@ runs). Hashing the sources to detect a stale build takes 19 ms of that.
 Each coordinator start ran a second JVM, 76 ms in one sample, to see whether the JDK has Shenandoah. A success is now cached
 (c0d4cc9). The first key was the modification time of `java`. A version manager's wrapper keeps that time when it selects a JDK
 without Shenandoah, and the coordinator would not have started. The key is now the JDK's `release` file, which a wrapper lacks.
+
+## Exact rules and limits in release 0.6
+
+### Configuration
+
+Nodes read their files when they start. A running coordinator reloads only the users file, `revoked-workers.yaml` and, to trust an added coordinator, `tls.trusted_certificate`. It learns of added and removed coordinators from its peers.
+A command that edits a file changes only the fields that it sets, and keeps comments and paths as written.
+
+### Environment
+
+If the locale is ASCII or not installed, mergeq and the processes that it starts use `C.UTF-8`.

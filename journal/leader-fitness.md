@@ -41,3 +41,16 @@ Real coordinators, with one run each unless stated.
 A leader that can read but not push keeps leading, as does one that alone cannot reach the CI system: neither has a cheap probe without an effect.
 
 **Tests.** `FitnessMonitorTest` and `NodeFitnessTest`.
+
+## Exact rules and limits in release 0.6
+
+### Choosing a better leader
+
+A leader transfers the leadership to a voter that is up to date, has a fast disk and is not worse connected, in two further cases. It refuses writes for up to about a second meanwhile.
+
+| The voter | For |
+| --- | --- |
+| Reaches every remote that the leader does, and one more. The remotes are the git server and the code host's API | 20 s |
+| Reaches the same remotes, and makes a write durable four times as fast as the leader, which needs 500 ms or more | 5 s |
+
+Coordinators probe the remotes only while the leader has such a fault, so a server that is down for all causes no election. The voters with fast disks must be a majority.

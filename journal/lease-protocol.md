@@ -30,3 +30,32 @@ the slots of the first closed session can be funded on dead sessions that are st
 
 A build whose dependencies have more than 8 MiB of payloads waits until enough of them have landed. The payload of a git change is
 only its branch name and a few commit ids.
+
+## Exact rules and limits in release 0.6
+
+### Dispatch
+
+The command `FundBuild` charges a slot and fixes the build id and the worker's session. The coordinator that holds that session's
+stream then sends `StartBuild`. A slot is released only by a committed report, or by the committed closing of its session.
+
+The run of each required job has its own build id, and is dispatched in the same way. The lander records the tip's jobs before it opens an intent, and lands an edit of them alone.
+
+Any message may be lost, delayed or repeated. Every 500 ms the worker therefore sends a heartbeat with its builds and its uncommitted
+reports. The answer lists the builds that should run, and repeats any missing `StartBuild`. The worker never starts a build whose slot
+has been released.
+
+### Leases
+
+A worker runs builds only under a lease, which it counts from when it *sent* the heartbeat. The leader grants the lease after
+a quorum has confirmed that it still leads, and counts from then. The worker's lease therefore always ends first.
+
+| Time without a renewal | What happens by default |
+| --- | --- |
+| 2 s | The worker moves to the next coordinator |
+| 10 s (`suspicion_timeout`) | Its builds become cancelling and stay charged. Their paths may be funded elsewhere |
+| 54 s (90% of `lease_duration`) | The worker aborts its builds and opens a new session |
+| 65 s (`lease_duration` + `lease_margin`) | The leader closes the session and releases its slots |
+
+The leader counts only time during which a quorum confirms it, so an election or a 30 s loss of quorum loses no build. A session
+keeps the `lease_duration` with which it was opened, so you can change that setting one coordinator at a time.
+A new leader logs the silence that it measures, so repeated restarts do not start these times again.

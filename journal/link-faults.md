@@ -73,3 +73,12 @@ A coordinator forwards calls between two peers whose link has failed, so one fau
 | The only two voters | Votes and the log go through the learner, until it is promoted |
 
 If either end of the link then dies, the other two coordinators serve. Release 0.3 forwards nothing.
+
+## Exact rules and limits in release 0.6
+
+### Faulty links
+
+When the link between two coordinators fails, a third forwards their calls, so nobody is demoted and no restart is blocked. If the leader is at one end, it transfers
+the leadership after 2 s to a voter that has every link. If either end then dies, the other two coordinators continue.
+
+A leader that no majority can call transfers the leadership too. A coordinator that has served no read for 5 s is not ready.

@@ -50,3 +50,24 @@ The awaited changes therefore get a second guaranteed share, first those of the 
 
 Most of these changes await more low changes than the share can land in an hour, so they still wait. Two options were not built. A probe with all awaited changes would often fail for a defect of one of them.
 A deadline would fail a valid change for a missing dependency that then lands.
+
+## Exact rules and limits in release 0.6
+
+### Low priority
+
+A change of low priority uses the slots that other changes leave, and a minimum share so that it does not starve. Until then it waits outside the queue order, and
+later changes may land before it. `mergeq urgent` overrides the priority, and so does stacking a normal change on it. A later change whose builds fail on one of its targets
+may need it, and so gets its verdict only once the low change has entered the queue. If it waits for at most 32 such changes, they enter first, with a further minimum share.
+
+A pattern ignores case, and `*` matches any text. It is compared with the commit author's name and address, and with the submitter's user name. The rule
+applies at submission, even with `--priority normal`. A change keeps the priority with which it was accepted.
+
+`cancel --author` refuses a name that matches several authors. It cancels other submitters' changes only for an administrator.
+
+`DeferringPlanner` holds a change of low priority, with the `hold_reason` `deferred`, and releases the oldest while 1% of the slots are free and no valuable candidate waits.
+Spare slots admit at most one such change per slot, and 128 per target. At any load it admits 5% of the queue's slots or of its other changes, and at least one.
+
+- An urgent change, and one on which a change of normal priority is stacked, is released at once.
+- A released change is an ordinary dependency of later changes. The time for which it was held does not make it late.
+- A new leader continues from the holds. After a restore, the confirmed changes of low priority are deferred again.
+- A change whose builds fail on a target of an earlier deferred change may need that change. It is held as `prerequisite_held`, and gets its verdict only after that change has been released.

@@ -69,3 +69,141 @@ In the steady phase the leader used 0.88 cores, its child processes 0.78, and it
 
 Adding the queues took 158 s, so an external timeout of 350 s ended the run after its report and before its exit. A second run, with `--seconds 15 --idle-seconds 65`, added the queues in 98 s and accepted a
 submission 1,631 ms after the kill. The same timeout ended it in the idle phase, which starts with 115 s of waiting. The idle cost and the isolation therefore have no figures on 32 cores.
+
+## Exact rules and limits in release 0.6
+
+### Queues
+
+| Commands | `--queue NAME` selects |
+| --- | --- |
+| `submit`, `statistics`, `tests`, `quarantine`, `rollback`, `shadow-report` | The queue of one branch |
+| `status`, `list`, `events`, `controls`, `pause`, `resume`, `confirm --all`, `cancel --author` | A queue and those of its pattern. `--all-queues` selects every queue that you may read |
+
+### Adding a queue
+
+Administrators add, change and remove queues without a restart, once every coordinator runs this release. Without `--repository` the queue uses the
+cluster's own repository, and without `--branch` that repository's default branch. In a cluster that simulates builds, omit both.
+
+`queue add` reads the remote first. It refuses a repository that the coordinator cannot reach, a missing branch, a branch that already has a queue,
+and a URL with a password or a token, because the replicated log stores the URL.
+
+Put credentials into a file `repositories/NAME.yaml` beside each coordinator's configuration. It has `format: mergeq-repository/1` and the fields of the
+section `repository`, and a running coordinator reloads it. For a repository on a code host, `mergeq connect` writes it.
+
+### Patterns
+
+With a `*` in `--branch`, each matching branch gets a queue that is named after the matched text: the pattern `release/*` of the queue `release`
+gives the branch `release/2.1` the queue `release/2.1`. A new branch gets its queue within two minutes, or four on a code host, or at once when somebody submits to it or labels a pull request against it.
+
+A branch has one queue. `queue add` refuses a pattern if some name matches both it and another pattern of the repository. A matching branch that already has a queue keeps it,
+and the pattern's settings and pauses do not apply to it. `queue add` names such branches, except that of the queue `default`.
+
+The pattern itself takes no changes. Its pause, its settings and its removal apply to all of its queues, and a new queue starts with its settings and its pause.
+`queue set` on the pattern changes the settings that you name in all of its queues, and leaves their other settings. See pauses.
+
+When a queue's branch is deleted, its pending pull requests are cancelled. Give them another base to queue them again. Changes of `mergeq submit` stay until you cancel them or restore the branch.
+A pattern's queue of a deleted branch is removed once it has no changes. It stays, and shows an error of the remote, if it has a pause or settings of its own, or if its fence
+has gone too, as after a rollback of the git server. Then push the branch again, at any of its commits, or run `queue remove`, which refuses while the branch exists.
+
+### Pauses
+
+A queue can have its own pause, that of its pattern, and that of `pause --all-queues`. The strictest one applies.
+
+| Command | Ends |
+| --- | --- |
+| `resume --all-queues` | The pause of all queues, and that of a restore or recovery. It names the queues that stay paused |
+| `resume --queue PATTERN` | Every pause of the pattern's queues except their own |
+| `resume --queue NAME` | Every pause of that queue |
+
+### Settings
+
+`queue add` and `queue set` take these options. `queue set NAME` alone shows them, and `--reset max-slots` restores a default.
+
+| Option | Default | Meaning |
+| --- | --- | --- |
+| `--weight N` | 1 | The queue's share of scarce slots |
+| `--max-slots N` | no limit | The most slots that its builds hold at once. With a pattern, each queue has this limit |
+| `--max-group-size N` | that of `default` when the queue is added or the setting is reset | The most changes that one build lands. 1 turns groups off |
+| `--merge-method METHOD` | the repository's | `squash` or `merge`. A switch to `merge`, or a reset of `squash`, is refused while the queue has pending changes |
+| `--pass-reuse` | `strict` | Which earlier passes let a build skip targets |
+| `--build-command`, `--build-timeout` | the workers' | How a change is tested. Every reader of the queue sees the command, so it must hold no secret |
+| `--target-command` | the repository's | The command that prints the target graph, or `''` for the targets file |
+| `--low-priority-authors PATTERN,...` | none | Whose changes get low priority |
+| `--max-pending-per-author N` | no limit | A further change of an author with N pending ones is refused. A new version of a pending branch is still accepted |
+
+A new build command discards the results of the old one, so pending changes are built again. It is refused while a landing is being pushed; then repeat it, or pause the queue first.
+
+A queue's repository and branch cannot change. `queue remove NAME` refuses a queue that has pending changes, builds or an unresolved rollback. Afterwards only users who may read every
+
+### What belongs to whom
+
+| Owner | Parts |
+| --- | --- |
+| The cluster | The Raft group, the budget, workers, the epoch, and one pool of threads |
+| A repository | Its credentials, one mirror, one client of the code host, one listing of refs, and a share of the pool |
+| A queue | Its lander, fence, pins, target graph, jobs and submissions |
+
+A queue's services use a `QueueService` that addresses every command to that queue, and wakes only for its events. That service fails once the queue
+has been removed, added again, or given another merge method or target command, so old services never act on a new queue.
+
+A further repository's connection to a code host is in each coordinator's files, but its queues' replicated settings record that it has one. A coordinator without that connection does not open the repository.
+
+### The states of a queue's services
+
+`QueueSupervisor` compares the read copy of the state with the running services ten times a second.
+
+| State | Holds | Entered |
+| --- | --- | --- |
+| Stopped | A summary of the queue | At the start, and after 10 idle minutes. The default queue is never stopped |
+| Active | Caches, and tasks that take a thread for each step | On a submission, and while the queue has changes or runs. It lasts until 35 s after the last event. On the leader also when a listing contradicts the queue |
+| Suspended | Caches, but no thread and no timer | Otherwise. The only queue of a cluster is never suspended |
+
+A new leader therefore contacts only the repositories that have work. After a restore every queue must take its fence, so at most 3 idle ones for each core start in a second.
+
+### Listings
+
+No lander polls its remote. The leader lists the mainlines and fences of all queues of a repository in one request, and wakes a lander whose
+branch has moved. The same listing adds the queues of a pattern, and removes one whose branch two consecutive listings lack.
+
+| The repository | Time between listings |
+| --- | --- |
+| Has changes, or is that of the only queue | 1 s, or 0.1 s for each such repository if that is longer. With a code host up to 30 s |
+| Is idle | 2 minutes |
+
+A late listing only delays the status, because each submission and each landing reads the remote itself.
+
+### Threads
+
+Each repository may always run one submission and one other step. It can run up to 32 of each, if it gets them from two shared sets of 128.
+Remotes that hang can take all shared threads, which slows the other repositories to one step at a time, but stops none.
+
+### Refs
+
+The names of a queue's refs depend only on its branch. In `NAME`, a `/` of the branch becomes `_`, and other punctuation but `.` and `-` becomes `=` and its hexadecimal code.
+
+| Ref | The default branch | Another branch |
+| --- | --- | --- |
+| Fence | `refs/mergeq/fence` | `refs/mergeq/branches/NAME/fence` |
+| Fence on a code host | `refs/heads/mergeq/fence` | `refs/heads/mergeq/fence-NAME` |
+| Pins and records of moves | `refs/mergeq/changes/`, `removed/`, `unseen/`, `lost` | The same below `refs/mergeq/branches/NAME/` |
+
+A queue keeps the names that it had when it was added, also if the repository's default branch changes.
+
+`queue add` refuses a branch that has a queue under any usual spelling of the URL. Two URLs can still hide one repository, as through an alias of the host.
+Both queues then use the same fence, whose message names its owner, and the second one lands nothing.
+
+### Limits and leadership
+
+`limits.max_pending_changes` applies to each queue. The queues share the heap, and each may use three quarters of what the others leave.
+
+A leader probes a remote only while a queue with changes has an error there. It gives way to a voter that reaches this remote and every other one that the leader reaches.
+
+### Measuring
+
+```sh
+benchmarks/run queues    # --help lists the sizes
+```
+
+The benchmark starts three coordinators, workers with real builds, and 200 repositories with five queues each. It submits branches to 100 of
+the queues, kills the leader, measures the idle cluster, and then gives one further repository each of five faults. It compares every branch with the
+event log, counts the builds' processes, and exits with status 1 if a goal is missed.

@@ -68,3 +68,34 @@ A widened change now keeps its position, so all later changes are built again. A
 
 - Returning the held changes as soon as a check outlasts the failed ones, about 15 minutes before it passes on `incidents`.
 - Leaving a released change at the end, and returning it only if it fails there. Later changes would wait for its build, but keep their passes.
+
+## Exact rules and limits in release 0.6
+
+### Queue order
+
+Changes land in the order of their acceptance wherever they share a target, so the earlier of two conflicting changes wins. A change
+that is *displaced* through no fault of its own returns to its original position.
+
+| Cause | While it lasts | When it ends |
+| --- | --- | --- |
+| An outage, a broken mainline or a force-push holds the change | A later conflicting change lands only once a check shows that it fixes or escapes the fault | The change returns |
+| The remote refuses it, and it is requeued | It keeps its pass and is retried. A later conflicting change is pushed only directly after such a refusal | It lands first, or returns after that other landing |
+| It is part of a pending change, its *container* | Later changes wait behind the container | It returns if the container fails, is cancelled or is submitted again |
+| It gets all targets | | It returns at once |
+| It waits for a displaced stack parent or prerequisite, for a confirmation after a restore, or for content that a force-push removed | Later changes may land, except behind the child of a change in the first row | It returns, but never ahead of what it needs |
+
+A return is a move: the event log shows `change_released` and, unless no later change is pending, `change_moved`. The conflicting changes
+that it passes are built again.
+
+A later change can win a conflict in these cases:
+
+- It is urgent, or it repairs the mainline.
+- It does not affect the broken targets, and the earlier change does. With 100 or more pending changes, it also stays ahead after the
+  repair if no later change on those targets precedes it, because a return to the front of a long queue discards most builds.
+- The earlier change was held as a suspect, or behind one. It then re-enters at the end of the queue.
+- The earlier change has a low priority.
+- The queue allows groups and is overloaded, so that the earlier change waits outside it for its verification. The backlog after a fault keeps its order only until a probe of that change fails.
+- A freeze of the remote ends between the refusal of a requeued change and the push that follows it.
+
+In `core`, `QueueOrder` keeps each change's original index and moves it back. `HoldReason.getDisplacement` says for each reason whether
+the change returns. The leader's `OvertakingMonitor` decides who may land ahead of a change that is held for the mainline.

@@ -606,3 +606,459 @@ Its `core.alternateRefsPrefixes` was also set during the run, and the coordinato
 | 300 changes from ready to the mainline | 5 s | **10.7 s** | |
 
 The 300 showed as merged after 33 s. An idle Gitea needs 7.9 s for the 1,200 reads of their check before landing, sent by `curl`.
+
+## Figures of releases 0.2 to 0.6, as first published with 0.6
+
+`benchmarks/run` lists the benchmarks. Unless a section says otherwise, timings come through the HTTP API of three coordinators with
+fsync on and simulated builds, on 32 virtual AMD EPYC cores with JDK 17. Three figures in a cell are three runs, and a bold figure misses
+its goal. A figure that is marked with a release has not been measured since, and an unmarked one is of release 0.4.
+
+### Submit-to-land latency
+
+These are minutes of simulated time with the default policy, so they do not depend on hardware. `peak` is 1,200 changes an hour with a budget of 800, and `mixed` is an
+ordinary day with every cause of failure at once; Simulation describes the profiles. Each figure is a geometric mean over seeds
+that were not used for tuning. The workloads came from a separate generator, so `mergeq simulate PROFILE --seeds 5001-5224` gives slightly different figures.
+Both releases ran the same seeds. The change in p99 has its standard error in parentheses, where that was measured.
+An independent checker accepted ten event logs of each row but the last, because it requires fixed durations. `simulate --check` accepted ten runs of that row.
+
+| Profile | Seeds | p50 | p99 | Goal | p99 of release 0.3 | Change | Maximum (in 0.3) | p95 time to fail | False rejections |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `mixed` | 224 | 33.4 | 53.7 | 58 | 67.9 | -21.0% (1.7) | 63 (76) | 50 | 0.014% |
+| `peak` | 224 | 37.0 | 51.5 | 52 | 53.1 | -2.9% (0.4) | 58 (60) | 48 | 0.006% |
+| `late-outage` | 50 | 37.2 | 68.6 | 110 | 417.4 | -83.6% | 76 (429) | 62 | 0.005% |
+| `prerequisites` | 84 | 39.3 | 55.7 | 58 | 76.8 | -27.5% | 63 (84) | 50 | 0.007% |
+| `layered` | 84 | 33.3 | 49.8 | 50 | 53.2 | -6.5% (0.9) | 56 (59) | 45 | 0.003% |
+| `stacks` | 84 | 34.1 | **53.05** | 53 | 55.6 | -4.6% (0.8) | 60 (62) | 46 | 0.004% |
+| `wide-opaque` | 84 | 37.8 | 55.9 | 57 | 62.3 | -10.3% | 62 (68) | 52 | 0.010% |
+| `flaky-hour` | 84 | 35.0 | 54.2 | 56 | 59.8 | -9.4% | 61 (66) | 48 | 0.004% |
+| `hot-burst` | 84 | 40.3 | 67.4 | 68 | 71.6 | -5.9% (1.0) | 69 (74) | 61 | 0.004% |
+| `bot-waves` | 84 | 42.4 | 70.2 | 73 | 77.6 | -9.6% (0.7) | 75 (83) | 66 | 0.004% |
+| `root-edits` | 84 | 69.5 | **87.3** | 82 | 90.6 | -3.6% (1.2) | 91 (94) | 85 | 0.001% |
+| `opaque` | 84 | 38.8 | 54.6 | 56 | 57.2 | -4.6% (0.8) | 61 (64) | 51 | 0.019% |
+| `low-budget` | 84 | 54.6 | 74.7 | 75 | 79.4 | -5.8% (0.9) | 82 (87) | 68 | 0.007% |
+| `sparse` | 50 | 20.3 | 34.0 |  | 33.7 | +1.0% | 46 (46) | 39 | 0.008% |
+| `fail-fast` | 50 | 29.5 | 42.9 |  | 43.4 | -1.2% | 49 (50) | 38 | 0.003% |
+| `high-failure` | 50 | 32.1 | 44.8 |  | 46.5 | -3.6% | 51 (53) | 40 | 0.007% |
+| `flaky` | 50 | 37.2 | 52.8 |  | 55.0 | -4.0% | 60 (62) | 48 | 0.034% |
+| `flaky-targets` | 50 | 39.2 | 56.1 |  | 60.6 | -7.4% | 65 (68) | 51 | 0.067% |
+| `many-targets` | 50 | 35.0 | 49.4 |  | 50.8 | -2.7% | 56 (57) | 46 | 0.001% |
+| `incidents` | 50 | 37.9 | 69.9 |  | 77.0 | -9.2% | 108 (114) | 70 | 0.002% |
+| `intermittent` | 50 | 32.9 | 58.6 | 67 | 65.9 | -11.0% (2.5) | 72 (75) | 62 | 0.028% |
+| `hot-overload` | 25 | 69.2 | 102.5 |  | 104.8 | -2.2% | 104 (106) | 98 | 0.003% |
+| `peak`, 300 an hour | 50 | 20.1 | 28.1 |  | 28.6 | -1.7% | 35 (35) | 26 | 0.004% |
+| `peak`, 1,600 an hour | 50 | 58.2 | 77.0 |  | 81.1 | -5.1% | 84 (89) | 70 | 0.007% |
+| `mixed`, varying durations and early flakes | 100 | 35.2 | 54.6 |  | 67.9 | -19.5% (2.0) | 65 (76) | 53 | 0.017% |
+
+The table is of release 0.4. On [paired seeds](verdicts-on-the-leader.md#measurements) of `mergeq simulate` from 20001, the current p50 and p99 are 37.0 and 52.1 on `peak`,
+33.5 and 54.4 on `mixed`, and 30.1 and 56.7 on `intermittent` (200 seeds each). The p99 on `peak` is 0.3% (0.5) above that of release 0.4.
+
+One seed of `mixed` in ten has a p99 above 70 minutes; the goal is 85. `peak` spends 42 build minutes per change. At 300 changes an hour the
+planner uses the idle slots, and spends 95. On `intermittent`, 27 intermittent defects land per run (24 in release 0.3), and holds
+delay failures: the p95 time to fail was 57 minutes in release 0.3.
+
+One seed of `mixed` had a p99 of 67.8 on a real cluster at speedup 120, against 74.3 in the simulator. The goal is a difference of at most 20%.
+
+The rest of this section and the next three sections predate the [last changes to the planner](policy-fit.md#constants-outside-the-fit). The row marked † also predates the `prerequisite_held` rule.
+
+On ten seeds each of `peak` and `layered`, 86% and 80% of the changes that failed for a conflict named or listed the other change, and 0.2% named a wrong one.
+On an idle queue, 34 to 39% of the changes whose defect fails half of the builds land.
+
+The table uses no hints. Whether right or wrong, they do not measurably change the p99 of `mixed`.
+
+These public histories were imported on their real module graphs with the failures of `mixed`, at 1,200 changes
+an hour and 25 seeds each. To get 13 to 14 dependencies per change, each history is divided among 30 to 40 independent copies of its graph.
+The goal is a change of -20%.
+
+| Repository | p50 | p99 | p99 of release 0.3 | Change | Maximum (in 0.3) |
+| --- | --- | --- | --- | --- | --- |
+| Babel | 44.1 | 76.8 | 81.3 | **-5.5% (1.7)** | 112 (98) |
+| Netty | 32.1 | 59.8 | 64.6 | **-7.5% (1.3)** | 87 (82) |
+| ShardingSphere | 41.7 | 72.7 | 84.1 | **-13.5% (1.4)** | 105 (102) |
+| Jest (used in the fit) | 31.5 | 62.2 | 68.4 | **-9.1% (1.7)** | 79 (82) |
+| Trino (used in the fit) † | 36.0 | 73.1 | 83.0 | **-11.9% (1.4)** | 106 (106) |
+
+#### With and without test reports
+
+These are geometric means in minutes with their standard errors, on seeds from 40001 of the separate generator. Bold figures miss their goal. The workloads with
+reports have `test_reports` and `fixed_cost_share` 0.6. `conflict-day`, `hot-conflicts` and `opaque-conflicts` add conflicts between
+changes of one package, and `wide-flaky` adds edits of the root and intermittent defects.
+
+| Profile | Seeds | p99 without reports | Goal | Seeds | p99 with reports | Goal |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak` | 19 | 51.0 (1.2%) | 53 | 10 | 46.3 (1.3%) | 48 |
+| `mixed` | 19 | **58.8** (5.7%) | 55 | 18 | **55.4** (6.3%) | 49 |
+| `conflict-day` | 19 | **73.3** (4.3%) | 68 | 10 | 53.6 (2.8%) | 56 |
+| `wide-flaky` | 19 | 83.8 (4.1%) | 88 | 10 | **75.1** (5.2%) | 68 |
+| `hot-conflicts` | 12 | 172.0 (11.3%) | 187 | 10 | 66.8 (1.8%) | 85 |
+| `opaque-conflicts` | 12 | **82.8** (5.8%) | 82 | | | |
+| `peak`, builds cannot be cancelled | 12 | 59.8 (2.1%) | 62 | | | |
+
+The seeds of `mixed` differ widely: those with many edits of the root gain little from reports. The [journal](causes-per-test.md) has each idea's gain and what limits the missed rows.
+A part of the gain comes from simulated flakes occurring later in a build than defects, which a real farm may not share.
+
+### Under overload
+
+These are simulated minutes of the default policy, which forms groups when one build per change needs too many slots.
+The seeds were not used for tuning, except in the last two rows. `fixed_cost_share` is the part of a build's duration that the members of a group share. At most 0.03% of the changes were rejected falsely.
+
+| Workload | Seeds | p50 | p99 (standard error) | Goal | p99 without groups, from earlier runs |
+| --- | --- | --- | --- | --- | --- |
+| `peak`, 400 slots | 8 | 63 | **103** (1.5%) | 100 | 172 |
+| `layered`, 400 slots | 8 | 62 | **101** (2.5%) | 95 | 130 |
+| `mixed`, 400 slots | 6 | 67 | **123** (3.8%) | 120 | 146 |
+| `peak`, 200 slots | 6 | 106 | **194** (5.2%) | 190 | 542 |
+| `peak`, 400 slots, `fixed_cost_share` 0.8 | 6 | 113 | **172** (3.5%) | 155 | 181 |
+| `peak`, 400 slots, `fixed_cost_share` 0.5, which forms no groups | 2 | 126 | **186** (4.4%) | 160 | 181 |
+| `peak`, 2,400 an hour | 3 | 75 | **125** (7.2%) | 120 | 322 |
+| `layered`, 2,400 an hour | 3 | 75 | **125** (4.2%) | 120 | 188 |
+| `mixed`, 2,400 an hour | 4 | | 162. Three unfinished runs had reached **147, 239 and 272** | No worse | 175 to 570 |
+| A small team's queue | 100 | 72 | **153** (2.5%) | 140 | 234 |
+| `peak`, 3,600 an hour, with test reports | 1 | 83 | 127 | 155 | 601 |
+| `layered`, 3,600 an hour, with test reports | 1 | 92 | **146** | 125 | 440 |
+
+Groups can make latency worse when many changes conflict. On 8 slots, a burst in which one change in ten has a conflict takes 20 to 30% longer than without groups.
+Set `--max-group-size 1` on such a queue. [The journal](groups-capacity.md) says what limits each row.
+
+One [replay](where-the-time-goes.md#twice-the-load-in-groups) of `peak` at 2,400 an hour on separate machines, with a leader kill, had a p99 of 137 minutes against 123 in the simulator, and passed `verify --strict`.
+The goal is a difference of at most 20%.
+
+`benchmarks/run overload` draws these for a tenth of `peak`, from the medians of three seeds.
+
+
+### Slots per worker
+
+The other simulated figures are of one worker with the whole budget. A verdict needs a pass on the worker that repeats the failure, and a worker with one slot
+cannot pass a build meanwhile. With `worker_slots: 1`, `peak` has a p50 of 41.4 and a p99 of **63.9** minutes (40 seeds). With 2, 4 and 20 slots, p99 was 57, 56 and 53 (9 seeds).
+
+`benchmarks/run latency-breakdown EVENTS` divides the latency of a run into phases. In [a replay of `peak` on 800 workers](where-the-time-goes.md), the steps between
+processes took about 20 ms per build, and the leader was over half idle at 30 times the rate.
+
+### Several queues on one budget
+
+These are simulated minutes of 100 queues whose rates follow Zipf's law, with 1,200 changes an hour in total and a budget of 800. A small queue has under 1% of the changes. The burst is 3,000 changes of
+low priority in ten minutes, in the largest queue. Each figure is a geometric mean over 24 seeds, or 12 with the burst. Release 0.5 ran all changes as one queue, on other seeds.
+
+| Workload and measure | Goal | Result (standard error) | Release 0.5 |
+| --- | --- | --- | --- |
+| No burst: p99 | 34 | **37.0** (0.2) | 34 |
+| No burst, budget 500: p99 of the small queues | 39 | 38.7 (0.5) | 38 |
+| Burst: p99 of normal priority | 48 | 47.1 (0.6) | 149 |
+| Burst: p99 of the small queues | 42 | 38.3 (0.8) | 126 |
+| Burst: the maximum, of any priority | 270 | **347** (2.3) | 179 |
+
+The [journal](queues-latency-limits.md) explains the two misses. Without a burst, the small queues' p99 is 35.3.
+A burst of 20,000 normal changes in the largest queue left it at 31 (one seed). A planning round of all queues takes 4 ms at p99
+(`benchmarks/run planner-rounds`), and 14 ms beside that burst.
+
+#### 1,000 queues on real processes
+
+`TMPDIR=/dev/shm benchmarks/run queues --rate 12000 --seconds 60 --idle-seconds 0 --faults` runs 1,000 queues of 200 git repositories, of which 100 queues share 12,000 changes an hour.
+Builds take 5 s, and `--faults` without a value injects no repository fault. This is **one run** of release 0.6, with 200 changes in the steady phase and 200 around a leader kill.
+
+| Measure | Goal | Result |
+| --- | --- | --- |
+| Passed build to pushed commit without faults, p50 and p99 | p99 under 3 s | 383 and 726 ms |
+| From the leader's kill to the next accepted submission | 5 s | 1.2 s |
+| Changes that landed once and on their own branch, with the warm-up | All | 467 of 467 |
+| Concurrent builds | The budget of 64 | At most 52 |
+| Submission without faults, p50 and p99 | | 271 and 475 ms |
+| Adding the 1,000 queues | | 158 s |
+
+The [journal](many-queues.md#results) has the idle cost and the isolation from a faulty repository, from earlier runs on four cores. Those met the idle goals and **missed the isolation goal**.
+
+### Planner speed
+
+`benchmarks/run planner-cost` and `benchmarks/run planner-backlog` run the state machine and the planner in one process, without Raft.
+The first two rows cover three seeds, and the others up to two runs, on a busy machine. Simulating six hours of `peak` takes 4 to 6 s in a warm JVM.
+
+| Measure | Goal | Result |
+| --- | --- | --- |
+| Time per build in `hot-overload`, relative to `peak` | 3 | **3.3**, 2.7, 2.6 |
+| Time per build with 3,000 changes submitted at once on one target, relative to `peak` | 3 | 3.0, 2.5, 2.6 |
+| Live heap with 4,000 changes pending on one target | 300 MB | 29 MB, and 34 MB with 10,000 |
+| From a result until its slot is funded again, p99, with 10,000 pending | 100 ms | 3 ms |
+| The same on one target | 100 ms | 9 ms |
+
+Constructing a planner and planning its first round for 3,000 changes takes **66 ms** on a busy machine (`benchmarks/run jmh ColdRound`, release 0.3). The goal is 14 ms.
+
+### Urgent changes
+
+`benchmarks/run urgency --interval N` simulates `peak` with every Nth change urgent. Each range covers three seeds. The goal is a median of 1.2.
+
+| Urgent changes an hour | Their latency in build durations, p50 | p90 | p99 of all changes, minutes |
+| --- | --- | --- | --- |
+| 1 | 1.00 | 1.00 | 56 to 61 |
+| 6 | 1.00 to 1.08 | 1.3 to 1.7 | 61 to 68 |
+| 30 | **1.7 to 2.0** | 2.9 to 3.5 | 74 to 79 |
+
+### False rejections
+
+The [latency table](#submit-to-land-latency) has the simulated rates. In three replays of `peak` on real processes at speedup 60,
+2 of 40 workers failed every build. Only those workers were quarantined, and 2 of 21,810 changes were falsely rejected.
+
+### A flaky test in a real project
+
+`benchmarks/run flaky-tests maven` or `bazel` submits one change at a time to a project with a test that fails 30% of its runs (release 0.6, one run each, one coordinator, one slot, three cores).
+In both runs that test ranked first, and after its quarantine a defect in the same target still failed.
+
+| | Maven | Bazel |
+| --- | --- | --- |
+| Valid changes that landed | 30 of 30 | 43 of 43 |
+| Rebuilds of only the test's target | **4 of 7** | 5 of 5 |
+| Median latency with a flake, and without | 46 s, 8.7 s | 31 s, 9.5 s |
+| The same in quarantine | 7.8 s, 8.0 s | 8.9 s, 9.4 s |
+
+The other rebuilds followed a check of the mainline that the test had also failed. No pass is reused while the mainline may be broken.
+
+### Land-time estimates
+
+In `benchmarks/run estimate-error --profiles peak,overload,flaky`, the median error of the estimate at submission is 13%, 22% and 18% of the
+actual latency, and after 20 minutes 7%, 11% and 18% (release 0.2). On `peak`, 70% of changes land within the estimated range.
+
+### Latency and memory
+
+`benchmarks/run cluster-load --rate 100 --workers 4 --warmup 40 --duration 15 --seed 251` (also 252 and 253) keeps about 4,500 changes pending. In this section and
+the next two, the versions ran alternately, with all nodes on 10 cores of a busy machine.
+
+| Measure | Goal | Result | Release 0.3 | Release 0.2 |
+| --- | --- | --- | --- | --- |
+| Acknowledgement of a submission, p99 | 20 ms | 15, 19, **34 ms** | 16, 15, **33 ms** | **29**, 14, **29 ms** |
+| Deciding build result until a client reads the landing, p99 | 50 ms | 20, 21, 37 ms | 27, 22, 46 ms | 34, 16, 34 ms |
+
+No request failed. The leader uses 1.9 to 2.0 cores and 1.3 GiB. The tail is [mostly the wait for a core](cluster-tail.md).
+
+At most 0.1% of the commands should take over 2 ms on the state thread. Funding a build (**0.13%**) and failing a change (**0.9%**) miss that goal.
+Commands that cause over 10 events are exempt; such a build result takes 1.1 ms on average.
+
+### Refunds
+
+`benchmarks/run cluster-refund --one-target --warmup-trials 10 --trials 12` fails a change with 200 dependents, and waits until the refunded slots run new builds.
+The goal is 100 ms.
+
+| Release | Slots | Median trial | Slowest trial |
+| --- | --- | --- | --- |
+| 0.4 | 72 | 63, 46, 72 ms | **163, 155, 131 ms** |
+| 0.3 | 118 | 89, 69, 69 ms | **158, 170, 155 ms** |
+| 0.2 | 151 | 56, 83, 53 ms | 67, **105**, 62 ms |
+
+### Saturation
+
+`benchmarks/run cluster-load --rate 400 --workers 8 --warmup 35 --duration 15` saturates those 10 cores, at 1,200 times the rate of `peak`. The goal is to match release 0.2.
+The cluster refuses new changes once planning is 1 s behind, so **870, 5 and 564** of about 20,000 submissions failed; the 5 were timeouts in the warm-up.
+Release 0.2 has no such limit, and accepted all with a p99 of 240, 342 and 374 ms. At 240 a second, none failed in two runs.
+
+With more cores, `benchmarks/run cluster-saturation --warmup 35 --duration 20 --rates 600,800,1200 --seed 111` sustained 800 submissions a
+second in two of three runs (release 0.2). Far past saturation, its builds of a second [start in bursts](cluster-tail.md#bursts-of-builds), between which none may run.
+With builds of 20 s, [2,050 submissions a second](bugs/k38-starved-cluster.md#past-saturation) on five cores left at least 784 of 800 slots busy, and the excess got `queue_full`.
+
+### Many workers
+
+One run of release 0.5 replayed 12,021 changes on three coordinators and 300 worker processes, which shared 9 cores and had `-XX:TieredStopAtLevel=1`.
+
+```sh
+mergeq workload generate scale-10x --hours 1 --seed 43 --budget 8000 --output scale.jsonl
+mergeq cluster up --data-dir cluster --workers 300 --budget 8000
+fault-tests/run load records --config cluster/client.yaml --workload scale.jsonl --speedup 15 --seed 43
+mergeq verify records cluster --strict
+```
+
+The leader was killed, 30 workers were killed, and two coordinators were paused for 20 s, in which none of 337 requests succeeded. The queue drained, no valid change failed, and every check of
+`verify` held. Submit-to-land latency was 54.0 minutes at p50 and 71.5 at p99.
+
+With 1,000 workers on separate virtual machines, two hours of that workload had a latency of 49.1 minutes at p50 and 67.3 at p99 under like faults, against 45.1 and 59.9 in the simulator
+without faults. The goal is a difference of at most 20%. These figures come from the log of [a run of release 0.4 that did not drain](audit.md#1000-workers).
+
+### Many readers
+
+`benchmarks/run cluster-readers --warmup 10 --duration 15` keeps 10,000 changes pending and submits 20 a second. It then adds 4,000 open
+pages and 4,000 waiting clients, which send 6,000 reads a second. No request failed.
+
+| Measure | Goal | Result |
+| --- | --- | --- |
+| Submission without readers, p99 | | 15, 21, 22 ms |
+| Submission with readers, p99 | Twice that | 22, **46**, 29 ms |
+| Greatest age of a page's data | 3 s | 2.6, 2.6, 2.6 s |
+
+These runs had an idle machine, which the load generator shared. Eight cores are too few for this load: in one run beside other work, the p99 rose from 17 to **180 ms**, and pages were up to **16 s** old.
+
+### Oversized input
+
+`MERGEQ_JAVA_OPTS=-Xmx512m benchmarks/run cluster-oversized` sends 64 concurrent requests past each of eight limits. On 8 cores, the slowest refusal took
+985, 881 and 771 ms. The goal is 1 s.
+
+### Every change on one target
+
+With 9,800 changes pending in `benchmarks/run cluster-shared-target`, the leader had 55 MiB of live heap, ran 790 builds, and read the last
+change in 23 ms at p99. This is one run on a busy machine.
+
+### Ten million final changes
+
+`MERGEQ_JAVA_OPTS=-Xmx1g benchmarks/run cluster-history --history-dir /tmp/history --requests 500` holds 10 million final changes (2.8 GB)
+and 10,000 pending ones (release 0.2, 12 cores of a busy machine). It needs 20 GB of disk.
+
+| Measure | Goal | Result |
+| --- | --- | --- |
+| Live heap | 1 GiB | 90 MiB |
+| From `SIGKILL` until ready | 15 s | 5.6, 4.9, 11.8 s |
+| Status of a change, p99 | 20 ms | 4.9, 4.3, 11.1 ms |
+| List of 100 changes, p99 | 20 ms | 6.2, 5.8, 14.0 ms; just after a start **23, 21, 23 ms** |
+| `mergeq backup` | | 16, 9, 14 s |
+
+### Git
+
+`TMPDIR=/dev/shm benchmarks/run git-throughput --duration-s 90` submits 12,000 changes an hour, on a local remote with 200,000 files. The
+coordinators share 8 cores, and the workers check out each build and run `true` on 24 others. In **one run** of release 0.6, all 300 changes landed
+within 92 s, and no sample had more than 13 pending. Release 0.4 sustained that rate for the default of 10 minutes.
+
+| Measure | Goal | Result |
+| --- | --- | --- |
+| Submission, p50 and p99 | p99 under 1 s | 387 and 609 ms |
+| Passed build to pushed commit, p50 and p99 | p99 under 3 s | 892 and 1,421 ms |
+| Largest mirror, sampled every 9 s | Bounded | 22 to 47 MiB |
+
+Its 16 checkouts take minutes to create and delete on a disk; set `TMPDIR=/dev/shm` if the machine has 16 GB of memory to spare.
+
+With 100,000 files and the remote 50 ms away, release 0.5 and this release alternated three times on 32 cores of an AMD EPYC. `--launcher` selects
+the version. `git-path` ran with `TMPDIR=/dev/shm`, and both with `PATH=/usr/sbin:/usr/bin:/sbin:/bin`, because the sandbox searches each installation on
+`PATH` before a build. Other load on the host disturbed the first run of release 0.5.
+
+| `benchmarks/run` | Measure | Goal | Release 0.5 | Now |
+| --- | --- | --- | --- | --- |
+| `git-path` | 200 submissions, 24 at once | 10 s | 16.4, 7.0, 6.8 s | 7.7, 7.7, 7.5 s |
+| | Landing 200 changes | 1.5 s | 3.9, 3.9, 3.9 s | **2.6, 2.9, 2.9 s** |
+| | Landing one change | 0.5 s | 1.37, 1.18, 1.33 s | **0.76, 0.77, 0.76 s** |
+| | What a push downloads with 200 pending | | 23.3 kB | 4.5, 3.5, 3.1 kB |
+| `fixed-costs` | Funding of a build with 14 dependencies to its command | 0.6 s | 1.35, 1.28, 1.28 s | **0.77, 0.76, 0.77 s** |
+| | The worker's CPU time for that build, whose command is empty | 0.7 s | 2.02, 1.99, 1.98 s | **1.48, 1.48, 1.47 s** |
+| | `mergeq status` | 170 ms | 506, 416, 411 ms | **353, 353, 357 ms** |
+
+`TMPDIR=/dev/shm benchmarks/run git-path --backlog 9000 --files 2000 --round-trip-ms 0` leaves 9,000 git changes pending. In **one run** of release 0.6, a push downloaded 5.4 kB
+without the changes' own branches, 11 s after the last submission. The goal is 50 kB; [a burst of submissions](shared-pins.md) can exceed it briefly.
+With a budget of 1, `explain` took 7 ms at p50 and 20 ms at p99. Its goal of 100 ms is for 50,000 git changes, which has not been run.
+
+The following runs use 200,000 files (release 0.2). A submission is one fetch and one push, so a slow remote adds its own
+time. With 30,000 refs on the remote, or a new SSH connection for each command, submissions miss their goal.
+
+| `benchmarks/run` | Measure | Goal | Result |
+| --- | --- | --- | --- |
+| `submission --rate 10 --changes 200` | Submission of a branch, p99 | 1 s | 395, 511, 423 ms |
+| `landing --rounds 1` | Landing 200 changes at once | 10 s | 3.1, 2.8, 2.7 s |
+
+In `benchmarks/run sandbox --builds 7`, an empty build holds its slot for about 0.5 s, with or without the sandbox.
+
+In `benchmarks/run build-caches --baseline PROGRAM`, Maven, Bazel and Make builds with isolated caches take at most 6% longer than with the shared cache of release 0.3. The goal is 20%.
+
+Each row below is three runs on two to six cores of an AMD EPYC, with a local remote.
+
+| `benchmarks/run` | Measure | Goal | Result |
+| --- | --- | --- | --- |
+| `build-start --builds 3` | Receipt of a build to its command, with 100,000 files and 5,000 tags | 3 s | 0.7 to 1.1 s |
+| | With 400 dependencies | 3 s | 2.4 to 2.9 s |
+| `build-start --slots 32 --dependencies 14 --builds 1` | The slowest of 32 simultaneous builds, on 8 cores and tmpfs | 3 s | **6.3, 4.4, 4.8 s** |
+| `build-start --dependencies 14 --builds 3 --tags 0` | Bytes exchanged with the remote for a warm build | | 16 to 53 kB |
+| | With `--tags 25000 --refs 25000` | The same | 16 to 43 kB |
+| `landing --files 1000 --changes 1 --rounds 1` | One landing | | 0.8, 0.7, 1.1 s |
+| | With `--pull-refs 1000000` | The same | **9.8, 10.0, 9.9 s** |
+| | Also with `--hide-pull-refs` | The same | **2.1, 2.1, 2.1 s** |
+| `log-followers --seconds 15` | Refused reads of 1,000 followers | None | None, at a peak of 1.5 GiB |
+| `ci-jobs --changes 8` | Landing all on one permanent slot while launches are refused | | 28, 27, 28 s |
+| | While jobs never start | | 47, 47, 48 s |
+
+A push grows with the refs because the server reads them all. With 100 tags or more, each submission lists them, and a build
+does so only after they have changed.
+
+### Pull requests
+
+`benchmarks/run pull-requests` starts 1,200 scenarios an hour, with Gitea, Buildbot and the cluster on 8 to 10 cores of a busy machine.
+Every pull request reached its expected state. The goals for p99 on Gitea without faults are 3 s and 10 s.
+
+| Options | Pull requests | Label to queued, p50 and p99 | Ready to land until shown as merged, p50 and p99 |
+| --- | --- | --- | --- |
+| `--fault-interval-s 0 --scenarios 150` | 165 | 0.7 and 2.5, 2.8, **5.0 s** | 2.9 and **10.9, 13.3, 23.5 s** |
+| None: a fault about every 50 s | 327 | 2.3 and 12.8 s | 5.6 and 15.9 s |
+| `--github`, with the same faults | 327 | 3.2 and 30.1 s | 6.7 and 13.4 s |
+
+The third run without faults shared its cores with other clusters at the end. In it, Gitea took up to 6.8 s for a push and 3.2 s to record a merge, and a change can wait for two pushes.
+The runs with faults had 9 cores to themselves. The GitHub run stayed within all limits that the test server enforces, with at most 76 of 80 writes in a minute.
+
+#### With a slow target command
+
+`benchmarks/run admission --burst 30` uses a target command that takes 20 s of a core. Gitea and the cluster shared 32 cores. Each cell has three runs.
+
+| Options | Admitted an hour | Longest time from label to queued | An urgent one behind 30 others |
+| --- | --- | --- | --- |
+| `--rate 4000 --input-interval 10 --duration-s 55` | 4,055 to 4,059 | 0.6, 0.6 and **6.1 s** without an edit of the graph's inputs | 21, 21 and 37 s |
+| `--rate 2400 --input-interval 1 --duration-s 40` | 2,415 to 2,424 | 21.4 to 21.5 s | 21 s |
+
+The goal for a change that edits no input is 3 s at p99. During the run that missed it, the virtual machine's host was overloaded.
+
+#### On the team's CI
+
+`fault-tests/run team-ci` runs 200 pull requests without a worker, with a kill about every 55 s. Each figure is one run on four cores of a busy machine.
+
+| Options | Result |
+| --- | --- |
+| `--cluster-option=--max-group-size=1` | On Gitea and Buildbot, all reached their expected states, with at most 7 runs at once on a budget of 8 |
+| `--github --budget 40 --check-s 10 --rate 1200` | Within the budget and all limits of the test server. **One valid pull request failed**, after a loss of all runners and a flake |
+| `--pull-requests 40 --rate 600 --budget 4 --fault-interval-s 0` | From a passed check to the pushed landing: 0.5 s at p50 and 0.9 s at most. The goal for p99 is 3 s; on overloaded cores it took up to **4.2 s** |
+| `--pull-requests 1 --fault-interval-s 0 --idle-s 120 --baseline MERGEQ` | An idle queue sends 10 API requests a minute, like release 0.5, and **16 git requests** instead of 4, because it reads its fence every 10 s |
+
+#### A backlog on Gitea
+
+```sh
+benchmarks/run pull-requests --no-buildbot --group 300 --queued 800 --arrivals 360 --unlabelled 900 --waiting 100 --files 100000 \
+  --refs 45000 --budget 800 --build-s 270 --idle-s 100 --seed 7 --gitea-url https://HOST:3000 --gitea-settings FILE --setup-threads 6 \
+  --coordinators HOST1,HOST2,HOST3 --workers 12 --cluster-dir DIR
+```
+
+This lands 300 pull requests at once, with 800 more queued and 360 arriving at 1,200 an hour. It prints when to start the
+nodes and when to kill the leader. `--no-buildbot --queued 20` alone runs on one machine.
+
+The figures are **one run** on virtual machines with 4 to 8 cores, whose builds only slept, for 4.5 to 9.4 minutes. The coordinators were restarted and upgraded, the leader was killed,
+and a worker was lost. Of 1,460 pull requests, the 1,396 without an active defect landed and showed as merged.
+
+**Unmodified Gitea 1.25.5 does not sustain this load.** After each push to the mainline, it creates a temporary repository for every open pull request. After 11 minutes its temporary
+directory was therefore made read-only, which also disables its check for conflicts. Its `core.alternateRefsPrefixes` was set during the run as well.
+
+| Measure | Goal | Whole run | With the read-only directory |
+| --- | --- | --- | --- |
+| Label to land, p99, against the simulator's 25.5 minutes | Within 10% | 26.6 minutes | |
+| API requests per landed pull request | 30 | 26 | |
+| API requests an hour while idle | 2,000 | 1,370 | |
+| Label to queued, p50 and p99 | 3 s | 1.9 and **8.3 s** | 1.0 and **3.5 s** |
+| Passed build to shown as merged, p99 | 10 s | **40 s** | **14.5 s** |
+| Funding to the start of the command in a reused slot, p50 and p99 | 3 s | 1.5 and **8.0 s** | 1.8 and **8.7 s** |
+| 300 changes from ready to the mainline | 5 s | **10.7 s** | |
+
+### Under faults
+
+Release 0.5 has had [part of the audit](audit.md#part-of-the-audit-on-release-05): all 20 scenarios of `audit/run`, on a busy machine and before its latest fixes. They found no lost change,
+wrong verdict or exceeded budget. `five-coordinators` passed in simulated mode on 16 cores, but **missed its limit** for a restart beside a dead coordinator on five.
+
+Each scenario below ran once on 8 cores, and violated no promise (release 0.2).
+
+| `fault-tests/run` | Result |
+| --- | --- |
+| `failover --speedup 60` (release 0.4, on shared cores) | After the leader is killed, a submission succeeds in 1.1 s at the median and 4.4 s at worst. After it is paused, 1.8 s and 4.1 s |
+| `quorum-loss --speedup 30` | None of 8,212 builds is lost |
+| `dead-worker` (release 0.5) | All 2,499 undecided paths run elsewhere within 10.3 s |
+| `random` (release 0.6) | Under 166 faults, 123,733 responses and 49,836 builds match the log. The backlog then drains in 15 minutes |
+| `git` (release 0.5, on shared cores) | Every check holds under 194 faults |
+
+Release 0.2 also passed 36 runs of `audit/run` with 1,012 faults, and partitions, slow disks and power losses on seven
+separate machines.
+
+#### Restart beside a dead coordinator
+
+Each coordinator had its own virtual machine with 4 cores, under `fault-tests/run load`. The leader lost its power. From 30 s later, others lost theirs one at a time, and restarted.
+The table gives the seconds until `GET /readyz` answered, for one run per row. The goal is 15 s.
+
+| Coordinators | Intact disk | Empty disk | Old disk |
+| --- | --- | --- | --- |
+| 3 | 5.6 | 6.0 | 7.6 |
+| 5 | 6.1 | 6.0 | 5.3 |
+
+#### A faulty link, then a death
+
+The goal is that both survivors acknowledge a submission within 5 s. In 16 trials on separate machines with power loss, under the same load, they took at most 2.5 s.
+In the 25 trials of `fault-tests/run link-faults` on four cores of one machine, they took at most 1.7 s.

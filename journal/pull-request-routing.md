@@ -42,3 +42,34 @@ The price is that without a webhook the first label after a quiet period takes u
 
 Asking for each of 200 repositories every 30 s would take 24,000 of a GitHub user's 5,000 requests an hour. One listing of the user's repositories takes a page for every 50. It omits a repository that the user
 can read only as a site administrator, or that has been renamed, which errs on the side of refusal.
+
+## Exact rules and limits in release 0.6
+
+### Stacked pull requests
+
+If the parent's branch has pull requests for several queues, such as a fix and its backport, a child that is already queued stays in its queue. Any other child keeps its base and waits,
+even after those pull requests have landed. Change its base to the branch on which it should land. A backport that is open but not queued does not keep a child from following its parent to the default branch.
+
+### Release branches
+
+The command protects each branch that has a queue, and its fence, such as `mergeq/fence-release_2.1`. Repeat it after you create a release branch.
+Until then that branch has only your own rules, which must let the queue push, and any writer can overwrite its fence. On GitHub each branch takes two of a repository's 75 rulesets.
+
+### Further repositories
+
+```sh
+mergeq connect --data-dir DIR --repository https://git.example.com/acme/tools.git --admin-token-file admin-token
+mergeq disconnect --data-dir DIR --repository https://git.example.com/acme/tools.git --admin-token-file admin-token
+```
+
+The first command configures the repository, writes its file in `repositories/` of each coordinator's directory, and adds the queue `tools`, or `--queue NAME`, for its default branch.
+It restarts the coordinators only if the repository already had a queue without this connection. For a cluster on several machines, copy the directories, and then run the `queue add` that it prints.
+
+- On the host of an earlier connection, the credentials, label, public URL and poll interval default to that connection's. The options for a CI and the merge method belong to each repository.
+- For a private repository, pass `--worker-repository` a URL with a read-only token. On Gitea, the queue's account must be able to see the repository first.
+- New credentials or a new webhook secret for the cluster's own repository also replace their copies in the other repositories' files.
+- An idle further repository is polled every 2 minutes, or every 12 poll intervals if that is sooner, and more often for some minutes after a change. Without a webhook, a label can take that long.
+
+A coordinator that lacks the file, or has no valid version of it, takes no change for the repository and decides none. While it leads, queued pull requests wait, and `mergeq status --queue NAME` names the cause.
+
+The second command removes the repository's queues, which must have no pending change, and its file, and undoes its settings.

@@ -51,3 +51,39 @@ anybody who can push a branch of a pattern adds a queue.
 
 They are settings of the queue, and the state machine applies them. In a coordinator's configuration they would have been needed in three paths (simulated changes, branches and pull requests), could differ between
 coordinators, and the limit would race between them. The refusal is `permission_denied`: clients retry `queue_full` for 10 s, each time with a new analysis of the branch, and those of release 0.5 cannot parse a new code.
+
+## Exact rules and limits in release 0.6
+
+### Who sees a queue
+
+A user sees only the queues, changes, events and build logs of the repositories that they may read. To that user, other queues do not exist.
+
+| User | Repositories |
+| --- | --- |
+| An administrator of the users file | All |
+| A submitter of the users file | Those in its `repositories`, by default only the cluster's own. It may read and submit |
+| A user who signs in through the code host | Those that the host lets the user read |
+
+```sh
+mergeq cluster add-user mei --repository default --repository 'https://git.example.com/tools/*'
+```
+
+Every user sees the workers, the coordinators, the budget and how much of it is in use. A backup holds every queue, so it needs the right to read them all.
+Metrics that name a queue need a token.
+
+### Metrics of queues
+
+The latency, the backlog, the final changes and the four conditions above are those of the queue `default`. The other series cover all queues, as these do:
+
+| Metric, after `mergeq_` | Meaning |
+| --- | --- |
+| `queues`, `cluster_pending_changes`, `cluster_land_latency_seconds` | The number of queues, their backlog and their latency |
+| `other_queues{condition}` | The queues besides `default` that are `stalled`, `paused`, `unconfirmed`, `mainline_broken`, `remote_failing`, in an `outage`, or have a `problem` |
+
+`/metrics` names no queue. For single queues, scrape `/v1/queue-metrics` with a user's bearer token. It covers the 250 busiest queues that the user may read, and `?queue=NAME` selects one or a pattern.
+
+| Metric, after `mergeq_queue_` | Meaning |
+| --- | --- |
+| `pending_changes{queue}`, `oldest_pending_age_seconds{queue}`, `slots{queue}` | The backlog, and the slots that its builds hold |
+| `final_changes_total{queue,state}` | Landed, failed and cancelled changes |
+| `condition{queue,condition}` | 1 while a condition other than `stalled` holds, and otherwise absent |

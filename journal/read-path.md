@@ -52,3 +52,63 @@ after 2.5 s on a busy machine.
 With 4,000 pages on six cores, explanations took 12% of the coordinators' CPU time, the HTTP and response threads 23%, the collector 15% and the compilers 33%. The state thread took 1%.
 A sixth of the explanations' time went to two hash lookups in inner loops, which now use an array and an identity map. The oldest page was afterwards 2.7, 2.8 and 2.6 s old, but that
 includes the three later changes above, and this one was not timed alone. A submission's p99 still rises by a factor of 1.7, 3.5 and 2.5. It is the fourth slowest of 300.
+
+## Exact rules and limits in release 0.6
+
+### The web page
+
+Search and statistics cover the pending changes and the latest 5,000 final ones; an exact id finds a change of any age. For another period, run
+`mergeq statistics --since 7d --until 2027-01-31`, which samples 5,000 changes if there are more. Statistics divide latency by its cause:
+
+| Waiting for | Time during which |
+| --- | --- |
+| `landing_build` | The build that landed the change ran |
+| `dependencies` | That build had passed, but a dependency had no verdict |
+| `failed_builds` | Its only builds failed or were lost |
+| `other_builds` | Its only builds were refuted, or confirmed a pass |
+| `no_build` | The change had no slot, or was held |
+| `push_or_pause` | It was ready to land |
+
+A change's build time is divided equally among its targets, of which the first 100 count. A *flake* is a build that failed although its assumptions held and its change landed.
+
+### Lists
+
+A list has the pending changes in queue order, then the final ones, newest first. For the next page, repeat the filters with the response's `cursor`,
+on any coordinator. A change that is pending throughout appears once, even if it moves. One that becomes final between two pages can appear on both.
+
+### Long polls and events
+
+With `wait_ms`, a request waits up to that long until its change is final, or until there is a new event.
+
+An event cursor is the number of the last event that you have seen. Without one, `/v1/events` starts at the oldest retained event. To
+start from now, use the `event_cursor` of `/v1/queue`, or open a stream:
+
+Cursors count the events of all queues. A page that omits events of other queues lists each event's cursor in `cursors`, and can be empty before the end of the log, so always
+continue from `next_cursor`. The events of workers and of the budget belong to `default` and to `*`.
+
+Each Server-Sent Event has its cursor as its `id`, and a heartbeat arrives every 5 s. If the stream ends, reconnect to any coordinator with the
+
+### Threads
+
+| Coordinator thread | Work |
+| --- | --- |
+| `mergeq-state` | Applies committed entries and handles worker messages. Other threads hand tasks to it, so the queue needs no lock |
+| `mergeq-planner` | Applies the same entries to its own copy of the queue, and runs the planner |
+| `mergeq-read` | Keeps a third copy, from which the `http-*` threads answer all waiting reads of one kind with one computation |
+| `mergeq-history` | Writes final changes and events to the history |
+| `mergeq-targets-*` | Run the target commands. A submission that waits for one holds no thread |
+| `mergeq-task-*` | Run the submissions and the landers of all queues |
+
+Because of the copies, neither a planning round nor a read delays a submission. An exception in a read fails that request, one in the planner rebuilds the planner,
+and one in the lander is narrowed to its change. Any other one on the first four threads, and an `Error` on any thread, stops the node.
+
+`Controller` and `Worker` receive their clock, scheduler, log and transport as constructor arguments, so the
+fault simulation can run them in virtual time.
+
+### Commands and reads
+
+A coordinator forwards its commands to the leader in batches. The leader writes them as one log entry, and answers once a quorum has it on disk. A read waits until the local replica has
+applied everything that was committed before the read began. A request that no quorum answers in 3 s fails, although its command may still take effect.
+
+The leader stamps each entry with the queue's time, which follows its monotonic clock. A new leader continues from the last stamp, or from a later time that a majority of the wall clocks
+have reached. A minority of wrong clocks therefore cannot move the time ahead.

@@ -44,3 +44,38 @@ builds, 3,451 landings and 54 s without a quorum, with every slot returned. That
 The 30-minute run with seed 1 passed after the first fix. Its backlog of about 8,000 changes took 15 minutes to drain, at
 fewer than 250 changes a minute for the first 6, against an arrival rate of 400. The simulator
 [drains such a backlog as slowly](cluster-speed.md#a-backlog-that-drains-slowly).
+
+## Exact rules and limits in release 0.6
+
+### Faults on real processes
+
+A scenario replays `peak` on 3 coordinators and 4 workers, and then runs `mergeq verify`. It also fails if a node exits by itself, the cluster is not ready 100 s after a fault,
+or the queue stalls. A seed fixes the order of the faults, but not their timing.
+
+| Scenario | Faults | Further requirement |
+| --- | --- | --- |
+| `random` | 30 minutes of kills, pauses, partitions, and empty, old, full and corrupt disks | |
+| `failover` | The leader is killed 20 times and paused 20 times | A submission succeeds within 2 s at the median and 5 s at worst |
+| `quorum-loss` | Four losses of quorum of 30 s | No build is lost |
+| `dead-coordinator` | The leader dies, and the others restart on intact, empty and old disks | Each is ready within 15 s |
+| `link-faults` | A link between two coordinators fails, and then a coordinator dies | Both survivors acknowledge a submission within 5 s of being connected |
+| `dead-worker` | Each worker is killed in turn | Its builds run elsewhere within 15 s, unless their change only awaits the confirmation of a failure |
+| `git` | Kills and pauses while 300 branches with defects and conflicts get real builds | Every verdict is right, every commit builds, and no process outlives its slot |
+
+### Pull requests
+
+`benchmarks/run pull-requests` takes 300 scenarios through Gitea and Buildbot, including forks, stacks and withdrawn approvals.
+Meanwhile it kills the leader, restarts both servers, and drops, repeats and reorders webhooks. The mainline must end with exactly the
+approved commits. With `--github`, a local test server replaces Gitea:
+
+That server counts only mergeq's traffic against GitHub's limits, and assumes that check runs are exempt from the limit of 500
+content-creating requests an hour.
+
+`fault-tests/run team-ci` lands 200 pull requests with defects, semantic conflicts and flakes on Gitea and Buildbot, without a worker, while it kills the leader, Buildbot and Gitea in turn.
+Buildbot's own records must show no more runs than the budget, and a pass for every landed tree. No branch may remain. With `--github`, a model of Actions on the test server runs the checks.
+
+`fault-tests/run groups` queues 60 pull requests on Gitea at once, with a budget of 4. They include a defect, a semantic conflict, a stack, a cancellation and a change that a hook refuses.
+All must reach their states in under 45 builds, and each pushed tip must equal a tree that a build has printed, on the targets of its changes.
+
+`GiteaClientIT` and `GitHubResponseFaultIT` replace each response of the host in turn by an empty one, an error and a lost reply.
+`ClusterResponseFaultIT` does that for each kind of request while a cluster runs every scenario. It needs `-Dmergeq.responseFaults=true`, so CI omits it.

@@ -88,3 +88,61 @@ If your hook declines both of those commits, give that case its own message. Oth
 The bisection first remembered only the length of the failing prefix. Under load, changes became landable ahead of the suspects, and direct
 pushes had the suspects built again, so that length described other changes. In an audit run, one declined change took 27 declined pushes
 and 256 s to fail. It now remembers the members of the failed push, and pushes half of them without the others.
+
+## Exact rules and limits in release 0.6
+
+### HTTP and SSH remotes
+
+A URL may hold credentials, as in `https://USER:TOKEN@HOST/PATH`; percent-encode spaces and `/?#@` in them. They are stored in
+each coordinator's configuration and mirror, and never logged. They replace the account's credential helpers, but git tries `~/.netrc` first.
+
+For SSH, the host must be in `known_hosts`. These settings in `~/.ssh/config` let all git commands share one connection. The last one
+ends that connection when it is dead.
+
+```
+Host git.example.com
+  ControlMaster auto
+  ControlPath ~/.ssh/control-%C
+  ControlPersist 60
+  ServerAliveInterval 10
+```
+
+A git server reads every ref in each push. If yours has many that nobody pushes, such as `refs/pull`, list them in its `receive.hideRefs`.
+Gitea 1.25 also inspects every open pull request after each landing, which overloads it with about 2,000 of them.
+
+### Timeouts
+
+A git command that makes no progress for 20 s is repeated; a slow hook counts as progress. The timeout doubles if this keeps happening, as behind a
+buffering proxy, also if a hook is slow for only one change. A command that began during an outage is repeated once the remote answers again. A longer `http.lowSpeedTime`, `ConnectTimeout` or `ServerAliveInterval` in your settings takes precedence.
+
+In total, a clone may take 1 hour, a fetch of the mainline or a landing's push 10 minutes, and a submission's fetch or push 2 minutes.
+
+### Moving the repository
+
+As a guard against a wrong URL, nothing lands on a remote that has neither the recorded history nor the fence ref, or whose fence belongs to another cluster.
+If you replaced the history on purpose, push any commit to that ref.
+
+### When the remote refuses
+
+If the remote is down or silent, the leader retries at intervals that grow to 15 s. No change fails, and
+`mergeq status` shows the error.
+
+### Changes that cannot land
+
+If the remote refuses a push, or a commit cannot be created, the leader splits the push to find the responsible change. It never splits a group. It retries that change alone,
+`mergeq status` names it, and the changes that do not depend on it keep landing. It fails as `push_rejected`, with the error, after three failures with this evidence:
+
+| Error | Evidence that the change is the cause |
+| --- | --- |
+| A `pre-receive` or `update` hook, or a check of the pushed objects | The remote accepts a probe: a commit that adds a small file, a copy of a recently changed file for each of the change's file types, or another pending change. A message such as `rate limit` or `temporarily` is tested six more times |
+| Any other refusal, such as that of a `reference-transaction` hook | Another change lands directly after a refusal or a requeue (three, if the message suggests an outage), and the refusals go on for 15 s |
+| The commit cannot be created | The commit of another change can, and the errors go on for 15 s |
+
+A timeout, a full disk and a missing commit are never evidence. Such a change is retried until it lands or you cancel it. After 15 minutes it is requeued if others wait behind it,
+and retried once an hour if others land.
+
+Probes are pushed together with two conflicting refs below `refs/mergeq/hook-check`, so they never take effect. If the remote refuses them too, the branch is frozen, and all changes wait in their order.
+
+No probe reaches a `reference-transaction` hook. If changes that are not paused wait behind such a change for 15 s, or 15 minutes behind an urgent one, it is *requeued*: it loses any urgency and moves to the end of the queue,
+and they are built without it. It is still retried with its pass, and lands first if the remote accepts it. Until something lands, each further requeue waits four times as long. After that landing, the change fails once it has been refused for as long as it took, and at most 5 minutes.
+A refused change that is alone in the queue waits for another one, or until you cancel it.

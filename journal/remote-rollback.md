@@ -72,3 +72,49 @@ The only failure on the way was the model's: it refused to repeat an abandonment
 
 Release 0.5 failed it as `merge_conflict`, on the inference that its pin had been deleted because it had ended. That is wrong after a recovery that lost nothing, and after a user has
 confirmed the change. The special case is deleted: such a change is held as `commit_missing`, like any other. On real processes it was held after about 25 s, and a later change on the same targets then landed.
+
+## Exact rules and limits in release 0.6
+
+### Exactly once
+
+1. The leader creates the commits and replicates an *intent*: the changes, the old tip and the new commit ids. While it is open, the
+   changes cannot be cancelled.
+2. One atomic push moves the mainline and the fence, each by compare-and-swap. The fence's new value names the intent, the tip and a *position*, which rises with each intent and each direct push.
+3. The leader replicates the completion, and the changes are landed.
+
+To abandon an intent, as `mergeq pause` does, the leader moves only the fence. A late push from a former leader then fails its compare-and-swap.
+After a lost reply or a failover, the leader reads the outcome from the fence. If the intent has not landed, it abandons it and opens another.
+
+The fence also names its cluster and epoch. `mergeq restore` moves it, as does a recovered cluster at its start, and the predecessor then lands nothing.
+A cluster that has landed a change stops landing at another cluster's fence. To give the repository back to it, stop the other cluster and push any commit to the ref.
+
+A leader writes to the code host, and launches CI jobs, only while its epoch owns the fence. With a code host, it first checks that the host's API shows that fence, which proves that
+`repository.url` names no copy. It pushes a fence for that purpose if it has none, and after each start if `repository.url` is not the host's HTTP URL.
+
+### When the remote moves back
+
+A git server that fails over to a replica, or is restored from a backup, can lose pushes that it had confirmed. Its fence then has an earlier position than
+the queue has recorded, which no force-push causes. Landing stops, and `mergeq status` shows the problem `remote_rolled_back` with the lost changes.
+They stay `landed`, but their verdict has `lost: true`, and `submit --wait` exits with status 1. Submissions are still accepted, unless the remote has gained other commits. One that would fail at once gets status 503 instead.
+
+`git push --mirror` looks the same, and may have removed a secret on purpose, so an administrator decides:
+
+| Command | Effect |
+| --- | --- |
+| `mergeq rollback --push` | A coordinator pushes the lost commits again from its mirror, as a fast-forward. They keep their ids |
+| `mergeq rollback --accept-loss` | The queue follows the remote as after a force-push. The changes stay marked as lost; their authors can submit them again with new ids |
+
+The command waits up to a minute, and exits with status 1 if landing has not resumed. Landing also resumes as soon as the mainline contains the recorded tip again.
+
+- If the remote has gained other commits, `--push` overwrites nothing. It pushes the lost commits to `refs/mergeq/lost`. Merge that ref into the mainline or force-push it there, and delete it.
+- Each coordinator keeps a copy of the records of force-pushes. It pushes lost ones again without a decision, because they have no content.
+- The same stop follows a rollback that undoes a force-push, and a switch of the default branch to one that lacks the recorded tip.
+- A pull request that the host shows as open again keeps its branch. After `--push` it is marked as merged. After `--accept-loss` it loses its label, and can be queued again.
+- A mirror that lags causes no stop. Before the queue believes a read that lacks its tip, it compares the refs with those that `git push --dry-run` gets.
+
+### Direct pushes
+
+mergeq never overwrites a commit that someone else pushed. It looks for such commits at each submission, before each landing, and every second (with a code host, at least every 30 s).
+A cluster with several queues looks less often: in a repository without changes, every 2 minutes.
+The changes that share a target with the push are built again, and mergeq checks the mainline. If the
+push adds a dependency between targets, the affected changes get all targets.

@@ -86,3 +86,25 @@ also missed, with or without jobs, once every worker had a loss that did not cou
 
 A check that was cancelling when the jobs changed could open a fault for a removed job, which no check could clear. Its result is now discarded.
 Random edits of the jobs, new epochs, new planners, closed sessions and restored snapshots showed no divergence, leaked slot or wrong verdict.
+
+## Exact rules and limits in release 0.6
+
+### Required jobs
+
+- A build runs each job that applies to one of its targets, or every job if none does. It passes when all have passed, and the first failure cancels the others.
+  Each job gets all the build's targets, and its name in `MERGEQ_JOB`.
+- Each running job takes one slot. A job that no worker can run is a problem, and stops only the changes that need it and their dependents.
+- `mergeq explain` lists a change's jobs, and `mergeq logs ID --job NAME` prints the log of one. The log of the whole build is empty until it ends, and then that of the job that decided it.
+- Builds use the mainline's jobs, even for a change that edits the file. Once the edit lands, the changes whose jobs differ are built again.
+  A script that a job runs comes from the change's tree, unless you read it with `git show "$MERGEQ_MAINLINE_COMMIT:PATH"`.
+- A change fails as `invalid_job_file` if it makes the file invalid or names a target that does not exist. If a target is removed later, its job applies to all targets,
+  and that is reported as a problem. With a target command, `targets` needs its graph for each landing.
+- While the mainline's file is invalid, only a change that repairs it lands, on the jobs that were last valid. Make it urgent if other changes precede it.
+- To repair a job that can never pass, submit a change that edits only this file. If the job fails with that change and twice without it, its new command decides.
+  A job that the change removes or relabels counts as passed. If no worker has a job's labels, give them to any worker until the repair has landed. The queue waives no job, because its workers may only be down.
+
+### Platforms
+
+For required jobs, list the labels of each kind of CI machine in `launcher.yaml`, as in
+`platforms: [linux, "arm,gpu"]`. The request gets one element as `${labels}`, and must start `mergeq job --label LABELS` on such a machine.
+A job that lacks its ticket's labels is refused. With the Buildbot recipe, give each Buildbot worker the property `mergeq_labels`.

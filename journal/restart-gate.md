@@ -87,3 +87,35 @@ current process; otherwise a replaced machine that boots again would displace it
    it vote, and only in later terms than any it was told of.
    Release 0.2 cannot serve that copy: if only such a coordinator has the most recent log and no leader is elected, upgrade it.
 4. It is ready once it is a voter and a majority has confirmed a read.
+
+## Exact rules and limits in release 0.6
+
+### Restarts
+
+1. It asks every voter for its term and the end of its log. `waiting_for_peers` in `GET /readyz` names those that have not answered.
+   If every majority includes a running peer that has answered, it *fences* the silent voters instead: their processes are refused until they pass the gate again.
+2. It registers a new *incarnation*, after which its peers ignore earlier processes with its id.
+3. It catches up with the most recent log, from the leader or else from a peer.
+4. Only then does it vote, and only in later terms. It is ready once a majority has confirmed a read.
+
+No acknowledged request is lost as long as only a minority of the coordinators have lost data and not yet caught up. If a disk
+is a copy from before the cluster grew, that must also hold for the earlier size. A single coordinator cannot detect an older disk.
+
+### Voters and learners
+
+A *learner* receives the log, but does not vote. When no coordinator has reached a voter for 5 s, the leader demotes it to a
+learner, so that restarts no longer wait for it. The leader promotes a learner as soon as it has caught up.
+
+Three coordinators keep at least two voters, and five keep four. Each commit therefore stays on more disks than a minority can lose.
+
+### A second fault
+
+Three coordinators survive a second fault only after the first is repaired, which takes a few seconds from a restart, or longer if a snapshot must be downloaded.
+The queue stops in these cases:
+
+- One of three dies while another is starting, or another restarts within 5 s of that death. The starting one needs
+  the dead one's answer, and no majority is left to demote it.
+- One of three was demoted, and another dies before it is promoted again. One voter and a learner cannot elect a leader.
+- Two of five die within 5 s, and a third restarts before one of them is demoted.
+
+In each case the survivors cannot tell a dead peer from a slow one that holds the only copy of a request. Nothing is lost, and the cluster continues when the missing coordinator returns, or after `mergeq cluster recover`.

@@ -55,3 +55,20 @@ accepted by one and rejected by the other.
 
 Version 4 stayed open until release 0.5, so its verdict rules changed between commits. A log that an earlier commit of 0.5 wrote opens, but is replayed with today's rules.
 A second reader, a model, saw a change that `abbdee61` had failed for a contained prerequisite become pending again, and land. Logs of released versions replay unchanged.
+
+## Exact rules and limits in release 0.6
+
+### Rules versions
+
+The log stores commands, not their results. If a new release changed a rule, replicas would disagree during an upgrade. The queue therefore has a replicated
+`rules_version`: 1 for releases 0.1 and 0.2, 2 for release 0.3, 3 for release 0.4, 4 for release 0.5, and 5 for release 0.6. The package `core.legacy` has the old rules.
+
+The leader raises the version once every coordinator supports the next one. Until then, a request that needs the new rules gets status 503. The
+version never falls, and an older release stops with an error.
+
+Versions 1 to 3 are only replayed. Before anything else, a leader raises such a log, which includes a new cluster's, to at least version 4. After a recovery,
+it does so in the first entry of the epoch, once landing is paused. While a peer answers that it runs release 0.4 or earlier, the leader commits nothing.
+It does not wait for a silent peer: if that one runs such a release, it stops at the entry and keeps its data.
+
+Every 30 s while entries are committed, the replicas compare digests of their states at the same log entry. One that differs from a majority stops: move its data directory aside and restart it.
+After its start, a coordinator is not ready, and answers nothing, until the version is at least 4 and a majority has its digest.

@@ -60,3 +60,49 @@ ran at a load average of 44 to 90 on 32 cores, so the differences are within the
 | 1 | 522 ms, 813 ms | 532 ms, 1,038 ms |
 | 2 | 513 ms, 652 ms | 491 ms, 582 ms |
 | 3 | 448 ms, 527 ms | 450 ms, 504 ms |
+
+## Exact rules and limits in release 0.6
+
+### The sandbox
+
+| A command sees | Access |
+| --- | --- |
+| Its checkout, the `MERGEQ_*_FILE` files and the directory for test reports | Read and write |
+| `$HOME` | Read and write. Only what landed code wrote persists |
+| `/tmp` and `/var/tmp` | Private and in memory. For large files, set `TMPDIR` to a directory in the checkout |
+| `/usr`, `/bin`, `/sbin`, `/lib*`, `/opt`, `/nix/store`, `/etc` and `/sys` | Read. Private files in `/etc`, `/usr/local/etc` and the top two levels of `/opt` are hidden |
+| `JAVA_HOME`, each directory on `PATH`, and its parent if that has a `lib` or `libexec` | Read. The node's home directory and `~/.local` are never shown as a whole |
+
+It sees no other repository's mirror, checkout, cache or variables. A command sees only its own processes and has no capabilities, so `sudo` does not work.
+It can use up the machine's memory, disk or processors, so limit the worker's systemd unit.
+
+### Network
+
+| Mode | Loopback and ports | A command can connect to |
+| --- | --- | --- |
+| `isolated` (default) | Its own | Any IPv4 address, except the node's loopback, link-local addresses and the clouds' metadata services |
+| `none` | Its own | Only its own servers |
+| `host` | The node's | Whatever the node can. Concurrent builds that use a fixed port get wrong results |
+
+`isolated` needs `slirp4netns`, `ip`, and permission to read and write `/dev/net/tun`. A node that lacks one refuses to start. The other modes need none of them.
+
+### Adding paths and variables
+
+A variable without a value has the node's value. Even if you add a directory above them, the node's home directory stays hidden, and so do the directories
+and configuration files of every cluster, node and CI job. Before a command starts, the node searches each added directory for them, so a very large one delays builds.
+It searches `/etc`, `/opt`, `/usr/local` and the installations on `PATH` three levels deep.
+A node whose new data directory is visible to running builds waits at its start until those have ended.
+Add as little as you can:
+
+- Every submitter can read whatever you add. mergeq masks the values of added variables in logs (from 6 bytes), but a build can print them in another encoding.
+  It ignores a list of failed targets that has such a value, except in the name of one of the build's targets.
+- Through a writable path or a writable remote cache, one change can affect another's verdict.
+- Access to a Docker socket amounts to root access.
+
+### Running without a sandbox
+
+Where bubblewrap does not work, a node that needs it refuses to start. That is the case on macOS, in most containers, and on Ubuntu
+24.04 until an AppArmor profile allows `bwrap` and `unshare` to create user namespaces.
+
+`--sandbox none`, or `type: none` in the section `sandbox`, gives the commands all the access of the node's account. Any submitter can
+then read that node's token, report a passing build, read every repository of the cluster and leave files in its real `$HOME`. Use it only if you trust every submitter, or if your command starts its own container.

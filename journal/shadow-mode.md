@@ -55,3 +55,47 @@ therefore records the request that undoes each repair, with the fields that it l
 
 - Verdicts behind a rejected merge are computed again, one breakage after another. The queue's own counterfactual builds, without that merge, are discarded.
 - On GitHub, the two lookups and `disconnect` have run only against the test server, and shadow mode as a whole has not run.
+
+## Exact rules and limits in release 0.6
+
+### The report
+
+same data. Both cover the queue's latest 5,000 changes. `mergeq logs CHANGE` prints the build that decided a merge.
+
+| Outcome | Meaning |
+| --- | --- |
+| `would_land` | Its build passed. `AFTER` is how much later than on the host it would have landed |
+| `would_reject` | It failed on a mainline that passed without it, so the queue would have prevented this breakage |
+| `not_judged` | It failed while the host's mainline was already broken. Or it was empty, somebody cancelled it, a force-push removed it, or the host does not show which of its commits were pushed directly |
+| `pending` | It or an earlier merge has no verdict yet |
+
+### How it works
+
+A merge on the host takes the place of the label. Each merged pull request becomes a change with exactly the diff that it added to the default
+branch, whether it was merged, squashed or rebased. So do direct pushes, of which those that follow closely count as one. The queue builds these changes speculatively within its budget, on a mainline that trails the
+host's. "Landed" in other commands and on the web page means that this mainline has advanced to the host's commit.
+
+- A rejected merge stays in the host's history. The later merges that share a target with it are built again with it, so their times are longer than
+  a live queue's, and a second defect on a broken target is `not_judged`. With more than about one breakage per build duration, the report falls behind.
+- Pull requests that are never merged are not built, and approvals and checks are not evaluated. With the credentials for landing, `mergeq connect --no-shadow --check` lists the branch rules that mergeq cannot apply.
+- Times start when a poll notices the merge. A pause of landing stops the report, and `mergeq urgent` has no lasting effect.
+
+### Disconnecting
+
+The command removes the connection from each coordinator in the directory, and restarts those that run on this machine. For a cluster on several machines, stop all
+coordinators first, and copy their directories over those on their machines afterwards. Pull requests that are still queued are cancelled instead of landed, and `mergeq submit` works again.
+The coordinators return to the git credentials from before the connection, so replace those if they have been revoked.
+
+It then undoes what `mergeq connect` recorded in `code-host-changes.json`, even if that command failed. On Gitea, the token must write `repository` and `issue`.
+Shadow mode records nothing, and needs no token.
+
+| Setting | Result |
+| --- | --- |
+| Labels, webhooks and rulesets that it created, and the branch `mergeq/fence` | Deleted. A ruleset whose rules or branches were edited since stays, and is listed as `MISSING` |
+| Gitea's branch protection | Restored, or deleted if the command created it. If somebody has edited those fields since, it stays and is listed as `MISSING` |
+| The account's permission, and manual merges, on Gitea | Restored. A permission that was edited since a `connect` of release 0.5 stays, and is listed as `MISSING` |
+| The App's webhook URL on GitHub; anything from a release before 0.4 | Listed as `MISSING`, for you to undo |
+| Open runs on your team's CI | Keep their slots and branches. Let them end, run `mergeq ci release`, and delete the branches |
+| Landed commits, statuses, comments, the account or App, and the cluster's merge method | Stay |
+
+The exit status is 1 if anything is `MISSING`, or `UNKNOWN` because a request failed. Run the command again to repeat those requests.

@@ -37,3 +37,16 @@ shared pins, and at most 26 kB at 12,000 submissions an hour. More than 35 submi
 
 One run of `TMPDIR=/dev/shm benchmarks/run git-path --backlog 9000 --files 2000 --round-trip-ms 0` on 32 cores reached 9,000 pending changes after 228 s. A push downloaded 5,367 bytes 11 s later,
 without the changes' own branches, against a goal of 50 kB. Every pending commit was reachable from a ref. The download during the submissions was not measured.
+
+## Exact rules and limits in release 0.6
+
+### Lost commits of pending changes
+
+Each submission pushes one ref below `refs/mergeq/changes/`. Every push to the repository downloads all refs, so once 128 pending changes have their own, the leader replaces them by
+refs named `shared-*`. Each is a commit without files whose parents are up to 256 submitted commits. The leader replaces it within about 10 s after one of those changes is final.
+If a hook declines such commits, each change keeps its own ref.
+
+Every 10 s the leader compares the refs below `refs/mergeq/changes/` with the pending changes, and a coordinator that has the commit pushes a missing ref again.
+To remove a secret from the server, therefore also cancel the changes whose branches contain it.
+
+If no coordinator has the commit, `mergeq status` shows the problem `commit_missing`. After about 40 s the change is held, so that it blocks no other. Push its branch again, and it returns to its position; or cancel it.

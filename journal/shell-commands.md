@@ -51,3 +51,44 @@ stricter than `set -e -o pipefail`. The same rules apply to substitutions in her
 
 A node refuses to start with a command that does not say whether a failure is expected, and names the line and the fix. Examples are
 `! make | grep FAIL`, `make && break` and `{ make a; make b; } || exit 1`.
+
+## Exact rules and limits in release 0.6
+
+### Results
+
+The command runs in Bash's POSIX mode, and ends at the first failure that it does not handle with `||`, `if` or `set +e`. Unlike with `set -e -o pipefail`, a failure also counts in
+`a && b`, `! a`, `$(a)`, `<(a)` and a background job, and inside `eval`, `trap`, `bash -c` and `sh -c`. Bash runs such a script of `sh` unless it is one simple statement.
+The script may be in a variable, as in `s='a; b'; bash -c "$s"`, if the command sets that once, outside any block, uses it once, and sources no file.
+A script file, or a script that a program prints, follows its own shell's rules. A sourced file runs outside POSIX mode if it defines a function such as `run-tests`, or sources another file.
+
+These are not failures:
+
+- A leading condition, as in `[ -f x ] && make`. At the end of the command or of a function it is an assertion, as in any shell, so write `if` there.
+  The exception is a command whose last of several statements runs what it tests for, as in `[ -f x.sh ] && sh x.sh`.
+- A `grep` that matches nothing before a `|` or in an argument's `$(...)`, and a filter such as `yes` that `head` cuts off.
+  In such a `$(...)`, that includes `xargs grep` and `find -exec grep`.
+- A missing file in `! grep TEXT FILE...`, or in an argument's `$(...)` for a lookup that discards its errors: `grep -s`, or `ls`, `find`, `cat`, `head`, `tail`, `stat`, `readlink`,
+  `grep`, `git describe` or `git rev-parse` with `2>/dev/null`.
+- Anything before the `|` in `if a | grep x`, and a `$(...)` in the condition of a loop.
+  If the command sets `pipefail` itself, a failure of `a` is one if `grep` matches. In the condition of a loop it then counts as false.
+- A job that the command ends with `kill`, unless `wait PID` asks for its status. The command waits for every other job before it ends.
+
+The output of `<(a)` arrives when `a` has ended. To read from a server, write `<(server || true)`.
+
+A node refuses to start with a command whose failures it cannot all see, and says how to fix it:
+
+| Refused | Write instead |
+| --- | --- |
+| `{ a; b; } \|\| c` or `if ! f`, where a command before the block's or function's last can fail, as `echo a >file` can | `{ a && b; } \|\| c` |
+| `server & make test` or `server & make test & wait $!`: a job to which no `wait` or `kill` of the same shell refers. `kill -0` and the trap of a signal do not count | `server \|\| true & make test` |
+| `grep -q ready <(a)`, or `grep -m`, `head` or `sed /x/q`, unless `a` is a text utility such as `git` or `sort` | `grep -q ready <(server \|\| true)` or `grep -q ready <<<"$(a)"` |
+| `! make \| grep FAIL`, `! grep FAIL log \| head`, or `PIPESTATUS` after `if make \| grep FAIL` | `make >log; ! grep FAIL log` |
+| `bash -c "$script"` with any other variable, `bash <<END`, `"$SHELL" -c 'a; b'`, `docker run IMAGE sh -c 'a; b'` | `bash -c 'a; b'` |
+| `alias`, `coproc`, `disown`, `export -f`, `lastpipe`, most uses of `>(...)`, over 64 KiB or 32 levels of nesting | A script file |
+
+| What happens | Result |
+| --- | --- |
+| The command exits with status 0 | `passed` |
+| It exits with status 75, the worker dies or has an error, or the server of the repository, a submodule or Git LFS is unavailable for 2 minutes | `lost`, and the build runs again |
+| It exits with another status, or exceeds `--build-timeout` | `failed` |
+| The tree has a merge conflict, an invalid path, or a submodule commit or LFS object that was never pushed | `failed`, without running the command |

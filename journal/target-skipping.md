@@ -68,3 +68,37 @@ With 10,000 changes on one target and eight passed probes of the last, valuing 6
 Its first generator drew flakes, cancellations and dependencies in every round, and one seed found a planted bug in about half of the cases: a second, honest probe had usually covered the same input. Its force-push only moved the
 branch back, which may count as a rollback of the remote instead of a rewrite. The first round of a seed now has no such noise, and each round must empty the queue. The default seeds fail with each of the twelve `reuse-` bugs of
 `tools/check-planted-bugs` that name this test. The log checker finds the thirteenth in seed 47 of the fault simulation.
+
+## Exact rules and limits in release 0.6
+
+### Skipping passed targets
+
+If the command reports each target's result, a later build of the same change skips the targets that have passed with exactly the same changes on them, under the same job.
+After a flake, only the failed target runs again. With a further dependency in the tree, only the targets that it affects do. The command just finds fewer names in `MERGEQ_TARGETS_FILE`, and always at least one.
+
+`mergeq explain ID`, the web page and `reused_passes` in the API show what a build skipped, and in which build that had passed.
+
+Submitted code writes the reports, so choose which passes count with `mergeq queue set NAME --pass-reuse MODE`:
+
+| Mode | A pass counts |
+| --- | --- |
+| `strict`, the default | If every pending change in its tree has landed or is in the new tree |
+| `trusted` | Also after a change in its tree has failed or was cancelled, on the targets that this change does not affect. Such a change can then make a defect land, by a false report or if it affects more targets than it lists. Use it only if every submitter may push to the mainline |
+| `off` | Never. Use it if a target's result depends on which other targets run with it |
+
+These builds skip nothing:
+
+- A build on `*`, a probe, a group, a check of the mainline, and a run on your CI.
+- A further pass of the same tree. An idle queue requires several passes of each change that is not urgent, so it seldom skips.
+- Any build while a check of the mainline has failed on one of its targets.
+
+A target that has also failed on the same changes runs again. So does one that a change with a new dependency in the earlier tree affects, and every target if that tree had a change on `*`.
+
+A change loses its passes when it is held, when a direct push, a force-push, a changed job or `--build-command` of the queue, or a broken mainline affects it, when `--pass-reuse` changes, and after a restore.
+It also loses those of a worker that is quarantined, of a build whose failure is discarded, and of the time of a test's quarantine once that ends. A build that has skipped targets for such a pass no longer counts, unless its push has begun, and the change is built again.
+mergeq does not notice a new command in the workers' configuration; to drop the passes of the old one, set `--pass-reuse off` until every worker has it.
+
+### Verifying a cluster
+
+P2 includes skipped targets: `verify` compares the trees of both builds, and checks that the pass was still valid at the landing. The log does not show new edges of the graph or restores.
+`PassReusePropertyTest` covers the edges on real git histories; `-Dmergeq.reuseSeeds=N` runs more seeds.

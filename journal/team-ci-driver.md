@@ -2,7 +2,7 @@
 
 ## Problem
 A worker stops its builds when its lease ends. A CI does not, so only the leader's knowledge keeps P3, and that leader can be killed, paused or restored from a backup
-between any two steps. [The client](team-ci-client.md) could push, read and cancel. `docs/internals/team-ci.md` describes the result; this file has the alternatives.
+between any two steps. [The client](team-ci-client.md) could push, read and cancel. `docs/internals/architecture.md` describes the result; this file has the alternatives.
 Those without numbers were weighed by reasoning, and were not built.
 
 ## Was this run pushed?
@@ -69,3 +69,104 @@ On seeds 1001 to 1048 of `mergeq simulate`, p99 falls from 62.5 to 60.7 minutes 
 
 My first version also learned before the first pass, when the mean duration is only a lower bound and every build seems to have run to its end. That changed results at a delay of 30 s.
 Now three seeds each of `peak` and `fail-fast` give identical figures, and one of three `mixed` seeds differs, by 0.6%. The planner for groups does not use this prior.
+
+## Exact rules and limits in release 0.6
+
+### The budget
+
+mergeq cannot stop your CI's machines, so promise P3 rests on what your CI reports. A run holds its slot from before its push until one of these:
+
+- All its checks have ended. With `--ci-fail-fast`, a failure ends those that have not reported.
+- The CI has confirmed its cancellation.
+- `--ci-timeout` has passed since the CI reported the start. Set it only if your CI really stops a check by then. Buildbot restarts its builds after an outage, so with `--ci-buildbot-url` it must also confirm the end.
+- An administrator releases it.
+
+A run that has not started never times out, or the runs of an outage would all start together afterwards. While your CI is down, the queue therefore stops, reports a problem, and fails no change.
+Where mergeq cannot cancel, a run that it no longer needs keeps its slot to its end, and the planner learns to stop no run for the sake of another.
+
+### Runs that do not end
+
+A run keeps its slot if a required check never reports, as after a misspelled name, or if the CI could not post its last status. `mergeq status` then shows the problem `ci_run_stuck`.
+Without `--ci-timeout`, it also does so when a running check has reported nothing for three times the duration of the longest recent run, plus `--ci-start-timeout`. A new leader assumes runs of 20 minutes until one has passed.
+
+| Command | Effect |
+| --- | --- |
+| `mergeq ci runs` | Lists the runs that hold slots, with the state of each check and a link |
+| `mergeq ci release RUN...` | Frees their slots. Their builds get new runs. First make sure that your CI has none of them queued or running |
+| `mergeq ci release --unreported` | The same for every run that lacks a check, and has none that is queued or running |
+
+The queue waives no check, because your CI may only be down. A wrong `--ci-check` ends with the next `mergeq connect`, but a check in `jobs.yaml` is also required of the change that removes it.
+Let the pipeline report that name until the change has landed, for example with an empty job that the change itself adds. Make the change urgent, and release the older runs. To rename a check, keep the old name in the same way.
+
+### Rates on GitHub
+
+GitHub recommends at most 6 pushes a minute, so the queue starts runs every 22 s at most, and lands as often. One push starts all waiting runs, or lands all changes that are ready.
+
+| Limit | Rate |
+| --- | --- |
+| Reads of results | 1,000 runs a minute for Actions and public Apps |
+| Reads of commit statuses, and of a private App's check runs | 40 a minute, which is at least 400 runs an hour with two checks |
+| Cancellations on Actions | 300 workflows an hour. Further runs continue to their end |
+
+### Runs on the team's CI
+
+For each queue and term, the leader runs three state machines. They have no threads of their own, and send no request while the queue has no run or branch.
+
+| State machine | Waits for | Job |
+| --- | --- | --- |
+| `BranchPusher` | git | Merges each run's tree as a worker would, pushes waiting runs together, and deletes the branches of ended runs |
+| `RunObserver` | The code host | Reads checks after each webhook and every `poll_interval`, and commits results |
+| `RunCanceller` | The CI | Stops runs that are obsolete, have a failed check or have timed out, and asks about runs whose checks are silent |
+
+Nothing is pushed or cancelled unless the cluster owns the fence of landings.
+
+### Pushing once
+
+Every push also moves the queue's *fence of builds*, such as `refs/mergeq/build-fence`, by compare-and-swap. A new leader moves it first, so no earlier push can take effect afterwards.
+A leader does the same after any error.
+
+Each push that creates branches has a number, which is committed before the push and written to the fence by it.
+
+| The run has | Conclusion |
+| --- | --- |
+| No recorded branch | It has never been pushed. If it is cancelled, its slot is released at once |
+| A number above the fence's | Its push did not take effect. Its slot is released, and its job gets a new run |
+| Any other number | It was pushed, even if somebody has deleted its branch |
+
+After a failed push, the next has half as many branches. A branch that is refused alone counts as a lost build, so a tree that a hook rejects fails only its own change.
+
+### Ending
+
+| Observation | Result |
+| --- | --- |
+| All checks have passed | Passed |
+| A check has failed, and the others have ended or were cancelled | Failed. If mergeq had asked the CI to stop an obsolete run, it is cancelled instead |
+| With `fail_fast`, a check has failed or was cancelled, and the others have ended or never reported | Failed, or lost if none has failed |
+| All checks have ended, but one was skipped or cancelled by somebody else | Lost |
+| Buildbot says twice that the run has ended, a status is missing, and no late status of an earlier run has arrived meanwhile | No evidence; the change is built again |
+| The timeout has passed since the latest start, and no check is queued | With Buildbot or GitHub Actions, the run is cancelled, and is lost once they confirm that. Otherwise it ends without evidence |
+
+Buildbot repeats its builds after an outage, which is why a timeout alone releases no slot on a CI that can be asked.
+
+The planner treats the CI as the only worker of its jobs. A failure is confirmed by a passed check of the mainline and a further failure, and the CI is never quarantined.
+
+### After a restore
+
+The lost entries may have pushed branches, so `StartEpoch` stops all funding if a queue uses the CI. The leader then claims the fence, lists the branches, and commits `AdoptCiBranches`.
+That charges each unknown branch as a cancelling run, also beyond the budget. The trailers of its commit name its queue and its checks.
+
+### Assumptions of P3
+
+- The CI runs nothing of a run after it has reported all required checks as ended, confirmed a cancellation, or reached the configured timeout.
+- With `fail_fast`, it starts no unreported check after another has failed or was cancelled.
+- It builds each branch once. Reruns by hand, and workflows without a required check, are not counted.
+- An administrator releases only runs that will not start.
+- Nobody deletes the branch of an open run that a restore then has to find.
+
+### Testing
+
+`CiSimulationTest` runs the driver, the state machine and the planner in virtual time, against a CI that confirms ends, one that only stops runs, and one that cannot.
+It injects leader changes, paused leaders, late and unacknowledged pushes, deleted branches, restores, outages, and lost, repeated and forged statuses.
+After every step, each run that the CI can still execute must hold a slot. `tools/check-planted-bugs` has eleven bugs for it, whose names start with `ci-`.
+
+`mergeq verify` checks these runs only in the event log, because no worker records them. `fault-tests/run team-ci` compares them with the CI's own records.

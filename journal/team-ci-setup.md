@@ -63,3 +63,63 @@ One run each, on four cores of a busy machine.
 | `--idle-s 120 --baseline`, with release 0.5 | 20 API requests for both, but 32 git requests against 8, so this check fails |
 
 The further git requests come every 10 s, which is the interval at which `FenceGate` reads the fence. It was added after release 0.5, and runs without a CI too. The driver sends nothing while idle.
+
+## Exact rules and limits in release 0.6
+
+### Options of mergeq connect
+
+They are stored in each coordinator's configuration, and no credential is replicated. The checks replace the workers' build command.
+They are independent of the checks that your branch rules require of a pull request before it enters the queue.
+
+Only the configured source counts, and on Actions only the workflows that the push of the run's branch has started. A check that has failed once stays failed for that run, even if you rerun it;
+mergeq confirms a failure with a new run before it fails a change. Failures of runs that started at different times and end together, as after a loss of runners, are discarded unless that is common on your CI. An absent, skipped or cancelled check has not passed, and neither has one with the state `error`.
+
+### Changing the checks
+
+`mergeq connect` and `mergeq disconnect` raise `ci_revision` in the configuration when they change the checks. `connect` records an added check in the cluster before it saves anything, and exits with status 3 if the cluster does not answer,
+unless all coordinators are stopped and on this machine. Other changes are recorded when a coordinator that has them leads. A push that is already running can still land.
+From then on, a leader with other checks and a lower revision lands nothing, and `mergeq status` shows the cause as `Remote error`. Copy the current configuration to that coordinator, and restart it.
+To remove a check by editing the file, also raise `ci_revision`.
+
+### Testing the set-up
+
+On a connected cluster, `mergeq connect --check` checks the repository's settings, and then runs the pipeline once on the mainline, in a slot of the budget.
+
+| It reports | Do this |
+| --- | --- |
+| A check never reported, and others did | Compare its name with those that the message lists |
+| Another account reported the check | Pass that account as `--ci-account` |
+| Nothing was reported | Make the pipeline build `mergeq/build/*`. The commit of this run modifies no file, so remove path filters for those branches |
+| A check failed | Open the link: the mainline itself does not pass |
+
+### GitHub Actions
+
+`mergeq connect` creates a ruleset under which only the App can push these branches. GitHub reports a job that exceeds its `timeout-minutes` as cancelled, so put the timeout on a step to make a hanging test fail.
+
+### Gitea Actions
+
+Use the same `on` section. `--ci-check` takes the name of a job, such as `test`, and not the status `CI / test (push)`. Gitea lists runs only to an owner of the repository,
+so add the queue's account to the team *Owners*. Gitea has no API that cancels a run.
+
+On Gitea, no protection rule may match `mergeq/build/*`, because Gitea refuses to delete a protected branch. A writer who overwrites such a branch changes no result, since results belong to the commit.
+
+### Buildbot
+
+Poll the queue's branches, and report each builder as a status:
+
+The filter keeps the poller from building new mainline commits under the name of a run's branch. Set no `treeStableTimer`. To let mergeq cancel runs, save `USER:PASSWORD` of an account that may stop builds in a file:
+
+### Other systems
+
+The path, the query and the optional `body` can use `${branch}`, `${commit}`, `${run}`, and `${number}`, which is the last number in the path of a check's link.
+`tls.trusted_certificate` names a private authority. mergeq repeats the request until the checks have ended; no response frees the slot. This is tested only against a local test server.
+
+### What a pipeline can read
+
+`*` means all targets, and also replaces a list of over 30,000 characters. In a name, characters other than letters, digits and `/:._-+=,` are percent-encoded.
+
+### Checks for some targets, and workers too
+
+Your CI gets one branch for each job, and mergeq waits only for that job's checks. To stay within the budget, make the pipeline skip the others: the trailers `Mergeq-Check` name those of the run, percent-encoded.
+
+The checks of `--ci-check` that no job names form one more job, `ci`, which every build needs. If the file names all checks, connect with only `--ci-actions`, `--ci-account` or `--ci-app-id`.

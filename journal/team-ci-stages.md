@@ -20,3 +20,12 @@ That reuses the runs that a restore charges, where a run with both a result and 
 **A CI that dies during a run** leaves a `pending` status. A fixed threshold would fit neither builds of one minute nor those of three hours, so the problem appears after three times the longest of the last 100 passed runs. It releases nothing.
 
 **Limit.** If the only required check is that of the last stage, a failed run reports nothing at all, and the option cannot help.
+
+## Exact rules and limits in release 0.6
+
+### Pipelines with stages
+
+Some pipelines start a check only after another has passed, and report nothing for it otherwise. A failed run then keeps its slot, because mergeq cannot tell such a check from one that waits for a machine.
+After `--ci-start-timeout` its failure counts, and `mergeq status` shows a problem. The queue stops when such runs hold all slots. For such a pipeline, name a check of every stage with `--ci-check`, and add `--ci-fail-fast`. A run then ends once a check has failed or was cancelled, and no reported check is still pending.
+
+A check that runs beside another must report `pending` before that one can fail, or the CI can exceed the budget. Actions, and Buildbot with `--ci-buildbot-url`, do not need the option.

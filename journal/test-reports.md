@@ -50,3 +50,59 @@ None exhausted the heap.
 - Surefire reports a failed `@BeforeAll` as the case `initializationError`, and omits the tests that did not run.
 - `readDirectory` checks an entry and then opens it. A running build could put a link or a pipe there in between, so failures that
   are reported during a build go through `LiveReportDirectory`.
+
+## Exact rules and limits in release 0.6
+
+### The recipes
+
+The Bazel, Maven and npm recipes report their tests and each target's result without further set-up, and continue after a failed target.
+They run the tests in `MERGEQ_QUARANTINED_TESTS_FILE`, and leave those tests' failures out of the exit status. Another failure in the same target still fails it, and so do a compilation error, a crash and a timeout.
+
+| Recipe | Reports | Name of a test |
+| --- | --- | --- |
+| Bazel | Each test's `test.xml` | As in that file. A test that writes none is named like `shop/cart_test` |
+| Maven | Those of Surefire and Failsafe | `shop.CartTest#addsItem` |
+| npm | Jest's, if the `test` script ends with `jest` and joins its commands only with `&&` | `packages/shop/cart.test.js#cart adds an item` |
+
+- A recipe reports a target as passed when its own work for it has passed. Give further steps that read `MERGEQ_TARGETS_FILE` a job of their own.
+- Bazel does not reveal a test's exit status. If a quarantined test fails and the runner crashes after it has written its complete report, the crash goes unnoticed in that run.
+- Maven gets a core extension, which needs `javac` and is tested with Maven 3.8 and 3.9. If the project sets `maven.ext.class.path`, or the extension does not compile, the log says so, and the build runs without
+  reports and quarantine. Maven itself prints `BUILD SUCCESS` after failed tests; the recipe's last line names the failed modules.
+- Maven skips the tests of a module that the build only needs as a dependency, unless JaCoCo combines the coverage of several modules. If that module then fails, the recipe builds everything.
+- Any other npm `test` script gets a `MERGEQ_TEST_REPORTS_DIRECTORY` of its own for its XML, and must apply the quarantine itself.
+
+### Writing reports
+
+- A `failed` line reaches the planner within a second, if its reports are files directly in the directory. Otherwise it waits for the command's end.
+  The planner may then cancel the rest of the build. A failure also waits if the worker must first rule out its own machine, as on a full disk.
+- Failed tests of a `passed` target, as after a retry, do not count as a cause of the build's failure.
+- The passes of a failed build count only if it names a failed target, and all its failures belong to targets in `MERGEQ_TARGETS_FILE`. After a timeout or a cancellation, none counts.
+
+### Uploading from your CI
+
+- Uploads add up, and are safe to repeat. After the run has ended, they get `not_found`.
+- A `reporter` can do nothing else, because submitted code can read its token. With that token, such code could name false failures in other runs of its repositories, which can delay changes but never fails or lands one.
+  Coordinators of release 0.5 refuse a users file with this role.
+- mergeq does not know your CI's secrets, so it masks nothing in an upload.
+- The failed tests are replicated. The other results are stored only on the coordinator that received them.
+
+### Names of tests
+
+- A name identifies the test in every target. `MERGEQ_QUARANTINED_TESTS_FILE` has one name per line, in UTF-8.
+- Without `classname`, CLASS is the names of the enclosing suites, joined by `/`. If one part is empty or both are equal, the name is the other part.
+- Control characters become spaces, and surrounding spaces are removed. A name above 500 characters is cut, and ends with a hash of the whole.
+- The values of added variables are masked in names and messages, as in logs.
+
+### Limits
+
+If a report is invalid or above a limit, or the directory has a symbolic link or a special file, the worker ignores all reports of that run, and the log names the cause.
+The result stays that of the exit status, and no target counts as passed. A `DOCTYPE` is invalid.
+
+| Limit | Value |
+| --- | --- |
+| All reports of a run | 256 MiB, 200,000 files, 300,000 tests and suites, 32 Mi characters of names and messages, and 64 levels of nesting |
+| `targets.tsv` | 16 MiB, 200,000 lines, and 128 slashes in a path |
+| Kept with a change | The first 32 failed tests of each build, with 300 characters of each message |
+| Stored beside the log | 1 MiB of results, failures first, with 1,000 characters of each message. The XML itself and the tests' output are not stored |
+
+Workers of release 0.5 do not set the variable and read no reports.

@@ -32,3 +32,16 @@ another. Counting only a change's own conflicts would miss this, so `MoveLimit` 
 
 A round lasts five minutes, so that several fixes marked together all reach the front. A pause lifts the limit, which gives an
 operator a sure way to the front. With 30 urgent changes an hour, p99 stays at 61 to 75, and their median rises to 1.3 to 1.6 builds.
+
+## Exact rules and limits in release 0.6
+
+### Landing a fix during an incident
+
+An urgent change waits only for its stack ancestors and for earlier urgent changes, so it usually lands after one build. A push that is in progress
+finishes first, and a held change moves only when it is released. A branch that is part of a pending change is released at once, and that change later lands the rest.
+
+The conflicting changes that it overtakes must be built again, which delays them by about one build. A change can therefore be overtaken only twice.
+All moves within five minutes count as one, and the limit does not apply during a pause.
+
+An urgent change might need a change that it overtook. If it fails on a target of such a change, or does not merge without it, mergeq moves it back instead of failing it, and
+`mergeq controls` lists that under the user `(mergeq)`.

@@ -54,3 +54,56 @@ So the dispatcher never sends such a worker a request that it would misread, and
 ## Not solved
 
 A mirror that lags, and a dead server of a submodule or of Git LFS, still hold a slot for two minutes, within the queue's share. They concern single commits, so refusing the repository would stop valid builds.
+
+## Exact rules and limits in release 0.6
+
+### Workers and CI jobs
+
+If two running workers have one name, the leader refuses the later one after a few seconds, until the first has stopped.
+
+### Several repositories
+
+Workers and CI jobs build every queue without further configuration. Each build names its repository and branch, and brings the repository's read-only URL.
+A worker of release 0.5 gets only the builds of the queue `default`, and none while that queue has a build command or timeout of its own.
+
+- A worker keeps one mirror for each repository, and separate checkouts and caches for each branch. It keeps 16 checkouts more than it has slots, or `build.max_checkouts`,
+  and deletes the least recently used. A mirror goes with its last checkout, except that of the cluster's own repository.
+- The builds of a further repository go to the same workers while those have free slots, so that they find its caches.
+- In a cluster with several repositories, a worker gives up a repository's builds once its remote has failed for 3 s, or been silent for 20 s. It gets no more of them until that remote answers,
+  which it tests at least once a minute. `mergeq status` shows `worker_cannot_fetch`, and the error is in the builds' logs.
+
+### Disk space
+
+Before each build, a worker deletes the checkouts and caches of idle slots until a quarter of the space and of the inodes that other programs leave is free, or 10 GiB.
+The least recently used slot goes first.
+
+A build that fails on a full disk runs again, alone and without any cache. The worker also clones the repository again if its copy takes much of the disk.
+If the disk fills again, the worker builds the mainline alone:
+
+| Result | What happens |
+| --- | --- |
+| The build had half of the disk or 16 GiB, and the mainline needs less than half of that | The build fails with `the build filled the worker's disk` |
+| Otherwise | The change waits or is built elsewhere, and `mergeq status` shows `worker_disk_full`. Delete other files, or enlarge the disk |
+
+A disk counts as full below 256 MiB, or a quarter of a smaller one, and also when it is nearly full and the log says `No space left on device`.
+If the log says `Disk quota exceeded`, it counts as full unless the worker can still allocate 1 GiB.
+
+### A mirror that lags
+
+A worker retries a commit that its remote lacks for 2 minutes, and then gives the build up. That never counts against the change, and `mergeq status` shows `worker_cannot_fetch`.
+The same holds for a submodule with a relative URL, unless the coordinators find that their remote lacks the commit too.
+An object that the Git LFS server lacks fails the build, so name the primary's LFS server in `.lfsconfig`.
+
+### Credentials
+
+A worker must not be able to push, so it never gets the credentials in `--repository`. For a private repository, pass `--worker-repository` a URL with a read-only
+token, or give the worker's account a read-only deploy key. At start, a worker checks that the remote refuses a dry run of a push, and exits if that check fails
+or gets no answer for two minutes. On a local cluster, where coordinators share its account, that account's credentials are exempt.
+
+For a further private repository, pass `--worker-repository` to `mergeq connect`, or set `worker_url` in its file. Coordinators send that URL
+with each of its builds, and never write it to the replicated log. A worker makes the same check before its first fetch, and refuses the repository if it could push.
+Give each repository a token that reads no other.
+
+### Dispatch
+
+A run of a further repository goes to the first worker with a free slot in an order that depends only on the names of both. A heartbeat names the repositories that its worker cannot reach, and

@@ -80,3 +80,26 @@ The command prints the *mean dependency count*: how many earlier changes share a
 pending when it is submitted, if every change took one build. It is about 13 for `peak`. With `--mean-dependencies N`,
 the most changed directories are split into their subdirectories and files until the count is closest to N. If even
 single files give more than N, `--exclude` the files that most commits change.
+
+## Exact rules and limits in release 0.6
+
+### Import a git history
+
+The command reads as many of the newest commits as fill `--hours` at that rate; a merged branch is one change. It removes nights and holidays, but keeps bursts.
+A change's targets are the directories of its files. Durations, defects and flakes are drawn as for the profile `--load`.
+
+It prints the *mean dependency count*: how many earlier conflicting changes are pending at a submission. That is about 13 for `peak`. `--mean-dependencies N`
+splits the busiest directories until the count is near N. If that is not enough, `--exclude` the files that most commits change.
+
+### With the target graph
+
+`--targets-file FILE` or `--target-command COMMAND` uses the repository's current target graph for the whole history.
+The command runs once, without a sandbox.
+
+```sh
+./mergeq workload import ~/monorepo --target-command '/opt/mergeq/recipes/maven.py targets' --load mixed \
+  --changes-per-hour 300 --exclude '^docs/' --seeds 1-10 --output 'ours-{seed}.jsonl.gz'
+```
+
+A file that no target has affects every target, unless it has since been deleted. With a graph, `--mean-dependencies N` models a larger organization by dividing
+the history among up to 127 independent copies of the repository.

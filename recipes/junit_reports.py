@@ -42,7 +42,7 @@ def join_names(parent_name: str, separator: str, raw_name: str) -> str:
 
 
 def find_failures(container: ElementTree.Element, parent_path: str = "") -> Iterator[str]:
-    """Yields the names of the failed tests, as docs/operators/test-results.md defines them."""
+    """Yields the names of the failed tests, as docs/reference/formats.md defines them."""
     suite_path = join_names(parent_path, "/", container.get("name", "")) if container.tag == "testsuite" else parent_path
     for element in container:
         if element.tag == "testcase":

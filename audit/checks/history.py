@@ -5,7 +5,11 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import accumulate
 
-from audit.checks.discarded_period import count_restored_events, remove_cursor_offsets, remove_discarded_period
+from audit.checks.discarded_period import (
+    count_restored_events,
+    remove_cursor_offsets,
+    remove_discarded_period,
+)
 from audit.checks.queue_order import QueueOrder
 from audit.record import FINAL_TYPES, Json, Record
 
@@ -193,7 +197,7 @@ def split_batch(request: Json) -> list[Json]:
 
 
 def list_runs(worker: str, lines: list[Json]) -> list[Json]:
-    """Extends each build_started line with worker, start, stop, result, and the end that workers.md defines."""
+    """Extends each build_started line with worker, start, stop, result, and the end that formats.md defines."""
     runs: list[Json] = []
     running: dict[str, Json] = {}
     lease_deadlines: dict[str, float] = defaultdict(float)

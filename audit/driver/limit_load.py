@@ -1,4 +1,4 @@
-"""Clients that reach and exceed the limits of docs/engineers/http-api.md."""
+"""Clients that reach and exceed the limits of docs/reference/http-api.md."""
 
 from collections.abc import Callable
 from random import Random

@@ -10,7 +10,7 @@ error was an outage. After a failed push the bisection pushed only its first sus
 
 ## Fix
 `FailureIsolation` narrows any failed attempt to one change, retries it alone, and alternates that with the changes that do not depend on it.
-`LandingDiagnosis` repeats the failed step with other content. A change fails only with such evidence; `docs/operators/landing.md` has the table.
+`LandingDiagnosis` repeats the failed step with other content. A change fails only with such evidence; `journal/real-remotes.md` has the table.
 An intent whose commits cannot be reproduced, or whose push times out, is abandoned instead of repeated, so that a new one can leave the member out.
 
 | Option | Result |

@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes a worker's activity as JSON Lines, in the format that {@code docs/operators/workers.md} describes. A record that cannot be
+ * Writes a worker's activity as JSON Lines, in the format that {@code docs/reference/formats.md} describes. A record that cannot be
  * written is dropped, and leaves a gap in {@code sequence}.
  */
 final class ActivityLog implements ActivityRecorder, Closeable {

@@ -1,4 +1,4 @@
-/** Starts, follows and stops the runs on the team's CI. See docs/internals/team-ci.md. */
+/** Starts, follows and stops the runs on the team's CI. See docs/internals/architecture.md. */
 @NullMarked
 package io.mergeq.coordinator.ci;
 
