@@ -1,6 +1,6 @@
 // Banners for the conditions that stop or slow the whole queue.
 
-import { createBanner } from "./components.js";
+import { createBanner, createUrgentListLink } from "./components.js";
 import { createLogButton } from "./build-log.js";
 import { formatCount, formatDateTime, formatSentence } from "./format.js";
 
@@ -31,6 +31,7 @@ export function createQueueAlerts(queue) {
       createBanner(
         "warning",
         `${pause.actor} paused landing${pause.allow_urgent ? ", except for urgent changes," : ""} on ${formatDateTime(pause.paused_at_ms)}: ${pause.reason}`,
+        pause.allow_urgent && [" ", createUrgentListLink(queue.queue, "Show the urgent changes")],
       ),
     queue.unconfirmed_count > 0 &&
       createBanner(

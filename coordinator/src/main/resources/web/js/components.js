@@ -1,7 +1,7 @@
 // The elements that several views share.
 
 import { createElement } from "./dom.js";
-import { formatChangePath, formatCount, formatEnum } from "./format.js";
+import { formatChangePath, formatCount, formatDateTime, formatEnum } from "./format.js";
 import { formatRoute, getSelectedQueue } from "./routes.js";
 
 const MAX_VISIBLE_ITEMS = 5;
@@ -12,6 +12,7 @@ export const createNote = (...content) => createElement("p", { class: "muted" },
 export const createBadge = (state) => createElement("span", { class: `badge ${state}` }, formatEnum(state));
 export const createLegend = (tone, label = formatEnum(tone)) =>
   createElement("span", { class: `legend ${tone}` }, label);
+export const createTime = (timeMs) => createElement("time", {}, formatDateTime(timeMs));
 export const createBanner = (tone, ...content) => createElement("p", { class: `banner ${tone}` }, content);
 export const createGroup = (layout, ...content) => createElement("div", { class: layout }, content);
 export const createButton = (label, onclick, disabled = false) =>
@@ -20,6 +21,8 @@ export const createChangeLink = (id) => createElement("a", { href: `#/${formatCh
 
 export const createTargetLink = (target, queue = getSelectedQueue()) =>
   createElement("a", { href: formatRoute("#/", queue, [["target", target]]) }, target);
+export const createUrgentListLink = (queue, text) =>
+  createElement("a", { href: formatRoute("#/", queue, [["state", "urgent"]]) }, text);
 export const createQueueLink = (name, path = "#/") => createElement("a", { href: formatRoute(path, name) }, name);
 
 /** Creates a link to another site, or only its text if `url` is not an HTTP URL. */
@@ -36,7 +39,7 @@ export function createMetric(label, value, detail) {
 
 export function createChangeBadges(change) {
   return [
-    createBadge(change.hold_reason ? "held" : change.state),
+    createBadge(change.held ? "held" : change.state),
     change.urgent ? createBadge("urgent") : change.priority === "low" && createBadge("low_priority"),
   ];
 }

@@ -1,9 +1,12 @@
 // Routing and polling. A view is { title, element, fetchData(), renderData(data), renderOutage?(coordinators) }.
 
 import { getJson, sendRequest } from "./api.js";
+import { createCoordinatorLinks, refreshCoordinators } from "./coordinators.js";
 import { closeDialog, showNotification } from "./dialogs.js";
+import { updateChildren } from "./dom.js";
 import { formatChangePath, formatSentence } from "./format.js";
 import { DEFAULT_QUEUE, formatRoute, getSelectedQueue } from "./routes.js";
+import { restoreScrollPosition, suspendScrollRecording } from "./scrolling.js";
 import { getSessionToken, setSessionToken } from "./session.js";
 import { createChangeView } from "./views/change.js";
 import { createClusterView } from "./views/cluster.js";
@@ -69,7 +72,16 @@ function showView() {
   }
   renderQueueNavigation(view);
   navigation.hidden = false;
+  main.ariaBusy = true;
   main.replaceChildren(view.element);
+}
+
+/** Ends the loading state, once the view has its data or an error. */
+function revealView() {
+  if (main.ariaBusy === "true") {
+    main.ariaBusy = false;
+    restoreScrollPosition();
+  }
 }
 
 /** Removes everything that belongs to the previous user, and shows `content`. */
@@ -80,6 +92,7 @@ function resetPage(...content) {
   user = view = undefined;
   queueSelector.replaceChildren();
   navigation.hidden = connectionAlert.hidden = true;
+  main.ariaBusy = content.length === 0;
   main.replaceChildren(...content);
 }
 
@@ -92,7 +105,11 @@ function renderFailure(error, coordinators) {
   const names = coordinators?.filter(({ status }) => !status).map(({ name }) => name) ?? [];
   const cause = names.length > 0 ? `no response from ${names.join(", ")}` : error.message;
   const message = formatSentence(coordinators ? `the cluster is unavailable: ${cause}` : cause);
-  connectionAlert.textContent = `${message} The data below may be stale. Retrying…`;
+  updateChildren(
+    connectionAlert,
+    `${message} The data below may be stale. Retrying…`,
+    ["unreachable", "unavailable"].includes(error.code) && createCoordinatorLinks(),
+  );
   connectionAlert.hidden = false;
   view?.renderOutage?.(coordinators);
 }
@@ -118,6 +135,7 @@ async function refreshPage() {
     if (isCurrent()) {
       view.renderData(data);
       connectionAlert.hidden = true;
+      refreshCoordinators();
     }
   } catch (error) {
     const coordinators = await fetchOutage(error);
@@ -129,6 +147,7 @@ async function refreshPage() {
     }
   }
   if (isCurrent()) {
+    revealView();
     // Browsers suspend animation frames in a hidden tab, which therefore sends no requests.
     const delayMs = Math.max(MIN_POLL_DELAY_MS, nextPollAtMs - performance.now());
     pollTimer = setTimeout(() => requestAnimationFrame(refreshPage), delayMs);
@@ -149,6 +168,7 @@ async function handleNavigation() {
     );
   }
   view = undefined;
+  suspendScrollRecording();
   refreshPage();
 }
 

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
  * One row of a list of changes. Its size does not depend on the number of targets, dependencies or builds.
  *
  * @param queue absent from releases up to 0.5
- * @param holdReason absent unless the change is held
+ * @param held present, and true, while the change is held
+ * @param holdReason absent unless the change is held for a reason that release 0.5 knows
  * @param sequence the index in acceptance order
  * @param priority absent unless it is low and the change is pending
  * @param dependencyCount the number of unresolved dependencies
@@ -16,6 +17,7 @@ public record ChangeSummary(
         String id,
         @Nullable String queue,
         ChangeState state,
+        @Nullable Boolean held,
         @Nullable Hold holdReason,
         long sequence,
         boolean urgent,

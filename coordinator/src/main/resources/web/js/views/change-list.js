@@ -20,10 +20,15 @@ const MAX_FILTER_LENGTH = 1000;
 const STATE_LABELS = {
   "": "All states",
   pending: "Pending",
+  urgent: "Urgent",
+  held: "Held",
   landed: "Landed",
   failed: "Failed",
   cancelled: "Cancelled",
 };
+
+/** The choices of `STATE_LABELS` that the API calls flags. */
+const FLAGS = ["urgent", "held"];
 
 /** Returns the filters and the offset. They are in the URL, so that a link, a reload and Back restore them. */
 function getSelection() {
@@ -41,7 +46,7 @@ const omitDefaults = (selection) => Object.entries(selection).filter(([, value])
 
 function updateSelection(fields) {
   const parameters = omitDefaults({ ...getSelection(), offset: 0, ...fields });
-  history.replaceState(null, "", formatRoute("#/", getSelectedQueue(), parameters));
+  history.replaceState(history.state, "", formatRoute("#/", getSelectedQueue(), parameters));
   dispatchEvent(new Event("refresh"));
 }
 
@@ -97,6 +102,12 @@ function createResults({ changes, match_count, time_ms }) {
   ];
 }
 
+function fetchChanges() {
+  const { state, ...selection } = getSelection();
+  const parameters = { ...selection, [FLAGS.includes(state) ? "flag" : "state"]: state };
+  return getJson("change-search", omitDefaults({ ...parameters, queue: getSelectedQueue(), limit: PAGE_SIZE }));
+}
+
 export function createChangeList() {
   const searchInput = createFilterInput("query", "Search", "Search by id, title, branch, user or target");
   const targetInput = createFilterInput("target", "Exact target", "Exact target");
@@ -108,10 +119,11 @@ export function createChangeList() {
     ),
   );
   const results = createElement("div", { class: "stack", id: "changes" });
+  const element = createCard("Changes", createGroup("toolbar", searchInput, targetInput, stateSelect), results);
+  element.toggleAttribute("data-scroll-target", omitDefaults(getSelection()).length > 0);
   return {
-    element: createCard("Changes", createGroup("toolbar", searchInput, targetInput, stateSelect), results),
-    fetchData: () =>
-      getJson("change-search", omitDefaults({ ...getSelection(), queue: getSelectedQueue(), limit: PAGE_SIZE })),
+    element,
+    fetchData: fetchChanges,
     renderData: (page) => updateChildren(results, createResults(page)),
   };
 }

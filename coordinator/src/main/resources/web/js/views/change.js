@@ -19,7 +19,9 @@ function createActions({ change, stacked_changes }, queue, user) {
     user.administrator &&
       createActionButton({
         label: change.urgent ? "Clear urgency" : "Mark urgent",
-        description: "An urgent change and its stack ancestors move to the front of the queue.",
+        description: change.urgent
+          ? `${change.id} and its stack ancestors move back to their original position, unless another urgent change needs them. They may be built again.`
+          : `${change.id} and its stack ancestors move to the front of the queue. The conflicting changes that they overtake are built again.`,
         applyAction: () => postControl(`${path}/urgency`, queue, { urgent: !change.urgent }),
       }),
     (user.administrator || [change.submitter, change.branch?.pull_request_author].includes(user.name)) &&
@@ -53,18 +55,19 @@ function createEstimateMetric({ estimate, time_ms }) {
 function createExplanation(explanation, queue, user) {
   const { change, land_probability, warning } = explanation;
   const endMs = change.resolved_at_ms ?? explanation.time_ms;
+  const isHeld = Boolean(change.hold_reason) || explanation.wait_reason === "held";
   const countBuilds = (result) => change.builds.filter((build) => build.result === result).length;
   return [
     createGroup(
       "toolbar",
-      createChangeBadges(change),
+      createChangeBadges({ ...change, held: isHeld }),
       createElement("h1", {}, change.title || change.id),
       !change.verdict && createActions(explanation, queue, user),
     ),
     createGroup(
       "stack",
       createBanner(
-        change.hold_reason ? "held" : change.state,
+        isHeld ? "held" : change.state,
         explanation.summary,
         change.state === "failed" &&
           change.branch &&

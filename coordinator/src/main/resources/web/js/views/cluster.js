@@ -6,7 +6,7 @@ import { createBadge, createCard, createFieldList, createGroup, createNote, crea
 import { createElement, updateChildren } from "../dom.js";
 import { formatCount } from "../format.js";
 import { DEFAULT_QUEUE, getSelectedQueue } from "../routes.js";
-import { createControlRecord, createQueueControls } from "./controls.js";
+import { createControlRecord, createQueueControls, describeUrgentChanges } from "./controls.js";
 import { createWorkerList } from "./workers.js";
 
 function getCoordinatorState({ status }, hasQuorum) {
@@ -31,28 +31,45 @@ function createCoordinatorCard(coordinators, getState) {
   );
 }
 
-function createControlCard(queue, user) {
+function describeLanding(pause) {
+  if (!pause) {
+    return "enabled";
+  }
+  return pause.allow_urgent ? "only urgent changes" : "paused for all changes";
+}
+
+function createControlCard(queue, urgentPage, user) {
   const { mainline, budget, effective_budget } = queue;
   return createCard(
     "Controls",
     createFieldList({
       Queue: (queue.queue !== DEFAULT_QUEUE || queue.queue_count > 1) && queue.queue,
-      Landing: queue.landing_pause ? "paused" : "enabled",
+      Landing: describeLanding(queue.landing_pause),
+      Urgent: queue.landing_pause?.allow_urgent && describeUrgentChanges(urgentPage),
       Budget:
         formatCount(budget) +
         (effective_budget > budget ? ` (${formatCount(effective_budget)} until builds finish)` : ""),
       Workers: `${formatCount(queue.worker_count)} with ${formatCount(queue.worker_slot_count)} slots`,
       Mainline: mainline?.commit && [createBadge(mainline.health), mainline.commit.slice(0, 12)],
     }),
-    user.administrator ? createQueueControls(queue) : createNote("Only administrators can use the controls."),
+    user.administrator
+      ? createQueueControls(queue, urgentPage)
+      : createNote("Only administrators can use the controls."),
   );
 }
+
+/** Returns null for a pattern, which has no changes of its own. */
+const fetchUrgentChanges = () =>
+  getJson("change-search", { queue: getSelectedQueue(), flag: "urgent" }).catch((error) =>
+    error.code === "invalid_request" ? null : Promise.reject(error),
+  );
 
 export function createClusterView(user) {
   const overview = createGroup("stack");
   const workerList = createWorkerList(user);
   const controlRecord = createControlRecord();
   let latestQueue;
+  let latestUrgentPage;
   let latestCoordinators = [];
   const renderOverview = (getState) =>
     updateChildren(
@@ -61,7 +78,7 @@ export function createClusterView(user) {
       createGroup(
         "split",
         createCoordinatorCard(latestCoordinators, getState),
-        latestQueue && createControlCard(latestQueue, user),
+        latestQueue && createControlCard(latestQueue, latestUrgentPage, user),
       ),
     );
   return {
@@ -73,9 +90,10 @@ export function createClusterView(user) {
         getJson("coordinators"),
         getJson("cluster"),
         controlRecord.fetchData(),
+        fetchUrgentChanges(),
       ]),
-    renderData([queue, { coordinators }, cluster, controlPage]) {
-      [latestQueue, latestCoordinators] = [queue, coordinators];
+    renderData([queue, { coordinators }, cluster, controlPage, urgentPage]) {
+      [latestQueue, latestCoordinators, latestUrgentPage] = [queue, coordinators, urgentPage];
       renderOverview((coordinator) => getCoordinatorState(coordinator, true));
       workerList.renderData(cluster, queue);
       controlRecord.renderData(controlPage);

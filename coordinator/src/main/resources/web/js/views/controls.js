@@ -1,15 +1,36 @@
 // The administrators' controls, and the record of their use.
 
 import { getJson, postControl } from "../api.js";
-import { createButton, createCard, createChangeLink, createGroup, createTable } from "../components.js";
+import {
+  createButton,
+  createCard,
+  createChangeLink,
+  createGroup,
+  createInlineList,
+  createTable,
+  createTime,
+} from "../components.js";
 import { createActionButton } from "../dialogs.js";
 import { updateChildren } from "../dom.js";
 import { formatCount, formatDateTime, formatEnum } from "../format.js";
 import { getSelectedQueue } from "../routes.js";
 
 const PAGE_SIZE = 20;
+const SYSTEM_ACTOR = "(mergeq)";
 
-export function createQueueControls(queue) {
+/** Names what lands during a pause that allows urgent changes. `urgentPage` is the result of a search for them. */
+export function describeUrgentChanges(urgentPage) {
+  if (!urgentPage) {
+    return "Each queue of this pattern lists its own urgent changes.";
+  }
+  const { changes, match_count } = urgentPage;
+  const createItem = (change) => [createChangeLink(change.id), change.held && " (held)"];
+  return match_count === 0
+    ? "No change is urgent now, so nothing lands until one is marked."
+    : ["These land if their builds pass:", createInlineList(changes, createItem, match_count)];
+}
+
+export function createQueueControls(queue, urgentPage) {
   const postQueueControl = (path, body) => postControl(path, queue, body, { queue: queue.queue });
   const pause = {
     label: "Pause landing",
@@ -20,7 +41,10 @@ export function createQueueControls(queue) {
   const pauseExceptUrgent = {
     ...pause,
     label: "Land only urgent changes",
-    description: "Only urgent changes land until landing is resumed. Builds continue. Every user sees the reason.",
+    description: [
+      "Only urgent changes and their stack ancestors land until landing is resumed. Builds continue. Every user sees the reason. ",
+      describeUrgentChanges(urgentPage),
+    ],
     applyAction: (reason) => postQueueControl("queue/pause", { reason, allow_urgent: true }),
   };
   const resume = {
@@ -76,7 +100,11 @@ function describeControl(event) {
         ? ["Confirmed ", createChangeLink(event.changes[0])]
         : `Confirmed ${formatCount(event.changes.length)} changes`;
     case "urgency_changed":
-      return [event.urgent ? "Marked urgent: " : "Cleared urgency: ", createChangeLink(event.change)];
+      return [
+        event.urgent ? "Marked urgent: " : "Cleared urgency: ",
+        createChangeLink(event.change),
+        event.actor === SYSTEM_ACTOR && ". The history of that change gives the reason.",
+      ];
     default:
       return formatEnum(event.type);
   }
@@ -84,7 +112,7 @@ function describeControl(event) {
 
 function createControlTable(events) {
   return createTable(events, (event) => JSON.stringify(event), "No control has been used.", {
-    Time: (event) => createGroup("list", formatDateTime(event.time_s * 1000)),
+    Time: (event) => createTime(event.time_s * 1000),
     User: (event) => event.actor,
     ...(events.some((event) => event.queue) && { Queue: (event) => event.queue ?? event.name }),
     Action: describeControl,

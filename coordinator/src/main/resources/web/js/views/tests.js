@@ -1,7 +1,7 @@
 // The flaky and the quarantined tests of a queue.
 
-import { createCard, createChangeLink, createNote, createTable } from "../components.js";
-import { formatCount, formatDateTime, formatDuration } from "../format.js";
+import { createCard, createChangeLink, createNote, createTable, createTime } from "../components.js";
+import { formatCount, formatDuration } from "../format.js";
 
 const MAX_ROW_COUNT = 10;
 
@@ -15,7 +15,7 @@ export function createTestCards({ tests, quarantines }) {
   });
   const quarantineTable = createTable(quarantines, (row) => row.test, "", {
     Test: (row) => row.test,
-    Until: (row) => formatDateTime(row.until_ms),
+    Until: (row) => createTime(row.until_ms),
     User: (row) => row.actor,
     "Consecutive failures": (row) => formatCount(row.consecutive_failure_count),
     Reason: (row) => row.reason ?? "",

@@ -1,7 +1,7 @@
 // The searchable list of workers: connected, lost, and drained while disconnected.
 
 import { createLogButton } from "../build-log.js";
-import { createBadge, createCard, createGroup, createNote, createTable } from "../components.js";
+import { createBadge, createCard, createGroup, createNote, createTable, createTime } from "../components.js";
 import { createElement, updateChildren } from "../dom.js";
 import { formatCount, formatDateTime } from "../format.js";
 import { createDrainButton } from "./controls.js";
@@ -26,7 +26,7 @@ function listWorkers({ workers, lost_workers, drained_workers }) {
 
 function describeSlots(worker) {
   if (worker.lost) {
-    return `not connected since ${formatDateTime(worker.lost_at_ms)}`;
+    return ["not connected since ", createTime(worker.lost_at_ms)];
   }
   return worker.slot_count === undefined ? "not connected" : `${worker.build_count} of ${worker.slot_count}`;
 }

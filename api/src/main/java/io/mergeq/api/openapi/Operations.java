@@ -15,6 +15,7 @@ import io.mergeq.api.BuildTests;
 import io.mergeq.api.CancellationRequest;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
+import io.mergeq.api.ChangeFlag;
 import io.mergeq.api.ChangePage;
 import io.mergeq.api.ChangeSearchPage;
 import io.mergeq.api.ChangeState;
@@ -239,6 +240,7 @@ final class Operations {
                     createQuery("query", String.class, "Text in the id, title, author, submitter, branch or targets"),
                     createQuery("target", String.class, "Only changes that affect this target"),
                     createQuery("state", ChangeState.class, "Only changes in this state"),
+                    createQuery("flag", ChangeFlag.class, "Only pending changes with this flag"),
                     createQuery("offset", int.class, "The number of matches to skip"),
                     LIMIT),
             createPost(

@@ -122,7 +122,7 @@ final class ChangePrinter {
                 table.addRow(
                         change.id(),
                         change.queue(),
-                        (change.holdReason() == null ? formatEnum(change.state()) : "held")
+                        (change.held() == null && change.holdReason() == null ? formatEnum(change.state()) : "held")
                                 + formatPriority(change.urgent(), change.priority()),
                         formatInterval(change.computeStartMs(), change.resolvedAtMs()),
                         isFinal ? null : change.dependencyCount(),

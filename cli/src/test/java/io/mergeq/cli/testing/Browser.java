@@ -8,6 +8,7 @@ import io.mergeq.api.client.QueueClient;
 import io.mergeq.config.ClientConfig;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import org.awaitility.Awaitility;
 import org.jspecify.annotations.Nullable;
 import org.openqa.selenium.By;
@@ -84,6 +85,35 @@ public final class Browser implements AutoCloseable {
         driver.get(config.urls().get(0) + "/#sign-in="
                 + new QueueClient(config).createSignInCode().code());
         waitForText("main", "Pending", "Budget use");
+    }
+
+    /** Emulates a screen of {@code width} by 800 CSS pixels. */
+    public void setViewportWidth(int width) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+    }
+
+    /** Waits until {@code script} returns {@code expectedValue}. */
+    public void waitForScriptResult(String script, Object expectedValue) {
+        retryOperation(() -> assertThat(driver.executeScript(script)).as(script).isEqualTo(expectedValue));
+    }
+
+    /** Asserts that nothing needs horizontal scrolling, that no chart is scaled down, and that no clock time wraps. */
+    public void assertReadable() {
+        assertThat(driver.executeScript("""
+        const select = (selector, isUnreadable) => [...document.querySelectorAll(selector)].filter(isUnreadable);
+        return [
+          ...select("html, td, .scroll:has(table)", (element) => element.scrollWidth > element.clientWidth),
+          ...select("svg text", (element) => element.getScreenCTM().a < 1),
+          ...select("time", ({ firstChild: text }) => {
+            const clockTime = new Range();
+            clockTime.setStart(text, text.data.lastIndexOf(" ") + 1);
+            clockTime.setEnd(text, text.length);
+            return clockTime.getClientRects().length > 1;
+          }),
+        ].map((element) => element.textContent).join();
+        """)).isEqualTo("");
     }
 
     public void openChange(String id) {

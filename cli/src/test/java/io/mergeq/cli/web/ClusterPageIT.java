@@ -219,6 +219,26 @@ class ClusterPageIT {
         cluster.restartStoppedNodes();
     }
 
+    @Test
+    void offersTheSameViewOnAnotherCoordinatorWhenItsOwnStops() {
+        String otherAddress = config.urls().get(1).getAuthority();
+        browser.waitForScriptResult(
+                "return import('./js/coordinators.js').then((module) => Boolean(module.createCoordinatorLinks()))",
+                true);
+        cluster.killNode("coordinator-1");
+        try {
+            browser.waitForText("#connection", "unreachable", "open this page on " + otherAddress);
+            browser.waitForCount("#connection a", 2);
+
+            browser.clickElement(otherAddress);
+            browser.enterText("[type=password]", config.token().value() + "\n");
+
+            browser.waitForText("[data-key=Coordinators] [data-key=coordinator-1]", "unreachable");
+        } finally {
+            cluster.restartStoppedNodes();
+        }
+    }
+
     private static QueueClient createClient(Token token, int coordinatorIndex) {
         return new QueueClient(
                 new ClientConfig(List.of(config.urls().get(coordinatorIndex)), token, config.tls()),

@@ -259,31 +259,19 @@ class WebPageIT {
         Changes.submitChange(client, idPrefix + "-a", target, 3_600);
         Changes.submitChange(client, idPrefix + "-b", target, 3_600);
         client.getControls().setChangeUrgent(idPrefix + "-a", true);
-        browser.driver.executeCdpCommand(
-                "Emulation.setDeviceMetricsOverride",
-                Map.of("width", width, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+        browser.setViewportWidth(width);
         try {
             browser.waitForText("main", target, idPrefix + "-b");
-            assertReadable();
+            browser.assertReadable();
             browser.clickElement(idPrefix + "-b");
             browser.waitForCount("[aria-label='Build timeline']", 1);
-            assertReadable();
+            browser.assertReadable();
             browser.clickElement("Cluster");
             browser.waitForText("main", "Marked urgent: " + idPrefix + "-a");
-            assertReadable();
+            browser.assertReadable();
         } finally {
             browser.driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
         }
-    }
-
-    private static void assertReadable() {
-        assertThat(browser.driver.executeScript("""
-        const select = (selector, isUnreadable) => [...document.querySelectorAll(selector)].filter(isUnreadable);
-        return [
-          ...select("html, td, .scroll:has(table)", (element) => element.scrollWidth > element.clientWidth),
-          ...select("svg text", (element) => element.getScreenCTM().a < 1),
-        ].map((element) => element.textContent).join();
-        """)).isEqualTo("");
     }
 
     @Test

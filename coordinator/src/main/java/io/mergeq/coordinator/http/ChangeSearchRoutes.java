@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.http;
 
 import io.mergeq.api.ApiLimits;
+import io.mergeq.api.ChangeFlag;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.TextChecks;
 import io.mergeq.coordinator.auth.RepositoryRights.Level;
@@ -32,6 +33,7 @@ record ChangeSearchRoutes(QueueAccess access, ReadExecutor reads, QueueCache<Que
                 "query",
                 "target",
                 "state",
+                "flag",
                 "offset",
                 "limit");
     }
@@ -46,6 +48,7 @@ record ChangeSearchRoutes(QueueAccess access, ReadExecutor reads, QueueCache<Que
         return new ChangeSearch.Request(
                 new ChangeSearch.Filter(query, target),
                 call.findEnumParameter("state", ChangeState.class),
+                call.findEnumParameter("flag", ChangeFlag.class),
                 call.getLongParameter("offset", 0, 0, Integer.MAX_VALUE),
                 call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_CHANGE_PAGE_SIZE));
     }

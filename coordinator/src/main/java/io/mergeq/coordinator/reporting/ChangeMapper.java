@@ -56,6 +56,7 @@ public record ChangeMapper(int maxListLength) {
                 spec.id().value(),
                 queue.value(),
                 ChangeState.PENDING,
+                isHeld(change) ? true : null,
                 findHold(change),
                 change.getSequence(),
                 change.isUrgent(),
@@ -75,6 +76,7 @@ public record ChangeMapper(int maxListLength) {
                 change.id().value(),
                 change.queue().value(),
                 convertEnum(change.state(), ChangeState.class),
+                null,
                 null,
                 change.sequence(),
                 false,
@@ -272,6 +274,11 @@ public record ChangeMapper(int maxListLength) {
         ChangeId successor = ((Verdict.Cancelled) verdict).supersededBy();
         String message = successor == null ? "requested by " + actor : "superseded by " + successor;
         return new VerdictDetail(message, null, null, null, null, null, null, null, actor, null);
+    }
+
+    /** A change that waits for its verification is being built like any other, so users do not see that as a hold. */
+    static boolean isHeld(PendingChange change) {
+        return change.isUnconfirmed() || !change.needsBuilds();
     }
 
     /** Clients of release 0.5 refuse a response with an unknown value, so only the explanation of the wait names a newer hold. */

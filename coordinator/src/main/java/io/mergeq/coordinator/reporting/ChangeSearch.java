@@ -5,6 +5,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.mergeq.api.ChangeFlag;
 import io.mergeq.api.ChangeSearchPage;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.ChangeSummary;
@@ -53,7 +54,12 @@ public final class ChangeSearch {
     public record Filter(String text, @Nullable String target) {}
 
     /** One page of a search. */
-    public record Request(Filter filter, @Nullable ChangeState state, long offset, int limit) {}
+    public record Request(
+            Filter filter,
+            @Nullable ChangeState state,
+            @Nullable ChangeFlag flag,
+            long offset,
+            int limit) {}
 
     private record Selection(int matchCount, List<ChangeId> ids) {}
 
@@ -72,9 +78,7 @@ public final class ChangeSearch {
         PendingEntries pending = service.readCopy((queue, submissions) -> new PendingEntries(
                         queue.getPendingAndHeldChanges().stream()
                                 .map(change -> SearchEntry.of(
-                                        Objects.requireNonNull(submissions.findSubmission(change.getId())),
-                                        change.getSequence(),
-                                        ChangeState.PENDING))
+                                        Objects.requireNonNull(submissions.findSubmission(change.getId())), change))
                                 .toList(),
                         queue.getFirstSequence(),
                         queue.getNextSequence()))
@@ -116,6 +120,7 @@ public final class ChangeSearch {
             Optional.of(SearchEntry.of(old)).filter(matches::testEntry).ifPresent(selected::add);
         }
         selected.removeIf(entry -> request.state() != null && entry.state() != request.state());
+        selected.removeIf(entry -> request.flag() != null && !entry.flags().contains(request.flag()));
         return new Selection(
                 selected.size(),
                 selected.stream()

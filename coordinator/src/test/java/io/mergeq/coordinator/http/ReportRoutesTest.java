@@ -17,7 +17,9 @@ import io.mergeq.core.model.BuildReport;
 import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.HoldReason;
 import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.RulesVersion;
 import io.mergeq.core.model.SessionId;
 import io.mergeq.core.model.Submission;
 import java.io.IOException;
@@ -114,6 +116,21 @@ class ReportRoutesTest {
         assertThat(searchIds("target=//x")).containsExactly("first", "wide", "flaky");
         assertThat(searchIds("query=x299")).containsExactly("large");
         assertThat(searchIds("target=//x299&state=cancelled")).containsExactly("large");
+    }
+
+    @Test
+    void searchesForUrgentAndHeldChanges() throws IOException {
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.LATEST));
+        server.createClient("admin").getControls().setChangeUrgent("first", true);
+        server.service.applyCommand(new Command.HoldChanges(List.of(new ChangeId("wide")), HoldReason.UNVERIFIED));
+        assertThat(searchIds("flag=urgent")).containsExactly("first");
+        assertThat(searchIds("flag=held")).isEmpty();
+
+        server.service.applyCommand(new Command.HoldSuspect(new ChangeId("second")));
+        assertThat(searchIds("flag=held")).containsExactly("second");
+        assertThat(ServerFixture.parseError(server.sendGet("/v1/change-search?flag=red"))
+                        .message())
+                .contains("flag", "urgent");
     }
 
     @Test

@@ -49,7 +49,7 @@ class ChangeSearchTest {
     }
 
     private static List<String> searchIds(ChangeSearch search, String text) {
-        ChangeSearch.Request request = new ChangeSearch.Request(new ChangeSearch.Filter(text, null), null, 0, 10);
+        ChangeSearch.Request request = new ChangeSearch.Request(new ChangeSearch.Filter(text, null), null, null, 0, 10);
         return search.searchChanges(Set.of(request), 0).get(request).changes().stream()
                 .map(ChangeSummary::id)
                 .toList();

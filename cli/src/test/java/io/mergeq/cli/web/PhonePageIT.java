@@ -1,0 +1,140 @@
+package io.mergeq.cli.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.testing.Browser;
+import io.mergeq.cli.testing.Changes;
+import io.mergeq.cli.testing.ProcessCluster;
+import io.mergeq.config.ClientConfig;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Navigates the page and uses its controls at the width of a phone. */
+class PhonePageIT {
+    private static final int CHANGE_COUNT = 20;
+    private static final double UNFINISHED_BUILD_S = 3_600;
+
+    @AutoClose
+    private static ProcessCluster cluster;
+
+    @AutoClose
+    private static Browser browser;
+
+    private static QueueClient client;
+    private static ClientConfig config;
+
+    @BeforeAll
+    static void startClusterAndBrowser(@TempDir Path directory) {
+        browser = new Browser(directory.resolve("profile"));
+        browser.setViewportWidth(390);
+        cluster = ProcessCluster.start(directory.resolve("cluster"), "--coordinators=1", "--workers=1");
+        client = cluster.createClient();
+        config = ClientConfig.load(directory.resolve("cluster/client.yaml"));
+        IntStream.range(0, CHANGE_COUNT)
+                .forEach(index -> Changes.submitChange(client, "c" + index, "//shared", UNFINISHED_BUILD_S));
+    }
+
+    @BeforeEach
+    void signIn() {
+        browser.signIn(config);
+    }
+
+    @Test
+    void labelsTheBlockersAndShowsTheChangesOfATappedTarget() {
+        browser.openChange("c1");
+        browser.waitForScriptResult(
+                "return getComputedStyle(document.querySelector('[data-key=Dependencies] td'), '::before').content",
+                "\"Blocked by \"");
+        browser.assertReadable();
+
+        browser.clickElement("//shared");
+
+        browser.waitForCount("#changes tbody tr", CHANGE_COUNT);
+        browser.waitForScriptResult(
+                "return Math.abs(document.querySelector('[data-key=Changes]').getBoundingClientRect().top) < 1", true);
+    }
+
+    @Test
+    void restoresTheScrollPositionOnBack() {
+        browser.waitForText("#changes", "c15");
+        Object scrollY = browser.driver.executeScript("""
+                const link = document.querySelector("#changes a[href$='/c15']");
+                link.scrollIntoView();
+                const position = Math.round(scrollY);
+                link.click();
+                return position;""");
+        assertThat((Long) scrollY).isPositive();
+        browser.waitForText("dl", "Change\nc15");
+        browser.waitForScriptResult("return scrollY", 0L);
+
+        browser.driver.navigate().back();
+
+        browser.waitForScriptResult("return Math.round(scrollY)", scrollY);
+    }
+
+    @Test
+    void saysThatAViewIsLoading() {
+        String script = "return getComputedStyle(document.querySelector('main'), '::before').content";
+        browser.driver.executeScript("""
+                const originalFetch = fetch;
+                const released = new Promise((resolve) => (window.releaseRequests = resolve));
+                window.fetch = (url, options) => released.then(() => originalFetch(url, options));""");
+        browser.clickElement("Cluster");
+        browser.waitForScriptResult(script, "\"Loading…\"");
+
+        browser.driver.executeScript("releaseRequests()");
+
+        browser.waitForText("main", "worker-1");
+        browser.waitForScriptResult(script, "none");
+    }
+
+    @Test
+    void landsAnUrgentFixDuringAPause() {
+        Changes.submitChange(client, "fix", "//fix", UNFINISHED_BUILD_S);
+        browser.clickElement("Cluster");
+        browser.clickElement("Land only urgent changes");
+        browser.waitForText("dialog", "No change is urgent now");
+        browser.openChange("fix");
+        browser.applyAction("Mark urgent", null);
+
+        browser.clickElement("Cluster");
+        browser.clickElement("Land only urgent changes");
+        browser.waitForText("dialog", "These land if their builds pass:\nfix");
+        browser.enterText("dialog input", "incident\n");
+        browser.waitForText("[data-key=Controls] dl", "only urgent changes", "fix");
+        browser.assertReadable();
+        browser.clickElement("Show the urgent changes");
+        browser.waitForText("#changes", "fix");
+        browser.waitForCount("#changes tbody tr", 1);
+
+        browser.clickElement("fix");
+        browser.clickElement("Clear urgency");
+        browser.waitForText("dialog", "move back to their original position");
+        browser.clickSelector("dialog .primary");
+        browser.waitForCount(".badge.urgent", 0);
+        browser.clickElement("Cluster");
+        browser.applyAction("Pause landing", "outage");
+        browser.waitForText("[data-key=Controls] dl", "paused for all changes");
+        browser.applyAction("Resume landing", null);
+        browser.waitForText("[data-key=Controls] dl", "enabled");
+    }
+
+    @Test
+    void drainsAWorker() {
+        browser.clickElement("Cluster");
+        browser.applyAction("Drain", null);
+        browser.waitForText("[data-key=worker-1]", "drained");
+        browser.waitForText("[data-key='Uses of controls'] tbody tr", "Drained worker-1");
+        browser.assertReadable();
+
+        browser.applyAction("Undrain", null);
+
+        browser.waitForText("[data-key=worker-1]", "healthy");
+    }
+}
