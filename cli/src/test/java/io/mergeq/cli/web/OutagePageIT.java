@@ -44,6 +44,10 @@ class OutagePageIT {
             .mapToObj(index -> "- {name: t%d, paths: [t%d]}\n".formatted(index, index))
             .collect(Collectors.joining("", "format: mergeq-targets/1\ntargets:\n", ""));
 
+    /** A worker reports a lost build after 3 s. If a hedge has passed by then, the loss does not count against the worker. */
+    private static final String FAULT_OF_WORKER_1 =
+            "case $MERGEQ_TARGETS_FILE in */worker-1/*) echo disk full; exit 75;; *) sleep 5;; esac";
+
     @AutoClose
     private static ProcessCluster cluster;
 
@@ -101,8 +105,7 @@ class OutagePageIT {
     @Test
     @Order(2)
     void failingWorker() throws IOException {
-        Files.writeString(
-                faultFile, "case $MERGEQ_TARGETS_FILE in */worker-1/*) echo disk full; exit 75;; *) sleep 1;; esac");
+        Files.writeString(faultFile, FAULT_OF_WORKER_1);
         String id = submitChange();
         while (client.getQueueSummary().quarantinedWorkerCount() == 0) {
             id = submitChange();
@@ -236,7 +239,7 @@ class OutagePageIT {
         remote.pushToMainline(Map.of(
                 JobFile.PATH,
                 "format: mergeq-jobs/1\njobs: [{name: lint, %s}, {name: test, %s}]\n".formatted(command, command)));
-        Files.writeString(faultFile, "case $MERGEQ_TARGETS_FILE in */worker-1/*) exit 75;; *) sleep 1;; esac");
+        Files.writeString(faultFile, FAULT_OF_WORKER_1);
         while (client.getClusterStatus().workers().stream()
                 .noneMatch(worker -> worker.quarantine() != null
                         && String.valueOf(worker.quarantine().job()).contains(","))) {
