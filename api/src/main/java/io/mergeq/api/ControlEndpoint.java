@@ -8,6 +8,18 @@ import org.jspecify.annotations.Nullable;
 public enum ControlEndpoint {
     PAUSE("/v1/queue/pause", "pauseLanding", "Pause landing", PauseRequest.class),
     RESUME("/v1/queue/resume", "resumeLanding", "Resume landing", null),
+    SET_FREEZE_WINDOW(
+            "/v1/queue/freeze-window", "setFreezeWindow", "Add or replace a freeze window", FreezeWindowRequest.class),
+    REMOVE_FREEZE_WINDOW(
+            "/v1/queue/remove-freeze-window",
+            "removeFreezeWindow",
+            "Remove a freeze window",
+            RemoveFreezeWindowRequest.class),
+    LIFT_FREEZE(
+            "/v1/queue/lift-freeze",
+            "liftFreeze",
+            "Let changes land during the current freeze",
+            LiftFreezeRequest.class),
     BUDGET("/v1/queue/budget", "setBudget", "Set the budget", BudgetRequest.class),
     ROLLBACK("/v1/queue/rollback", "resolveRollback", "Resolve a rollback of the git remote", RollbackRequest.class),
     QUARANTINE("/v1/queue/quarantine", "quarantineTest", "Quarantine a test", QuarantineRequest.class),
@@ -20,12 +32,54 @@ public enum ControlEndpoint {
      * A request that nothing lands. Every user can read {@code reason}.
      *
      * @param allowUrgent whether urgent changes and their stack ancestors still land; false if absent
+     * @param untilMs when the pause ends; if absent, it lasts until landing is resumed
      */
-    public record PauseRequest(String reason, @Nullable Boolean allowUrgent) {
+    public record PauseRequest(
+            String reason,
+            @Nullable Boolean allowUrgent,
+            @Nullable Long untilMs) {
         public PauseRequest {
             TextChecks.checkName("reason", reason, ApiLimits.MAX_TITLE_LENGTH);
+            if (untilMs != null) {
+                checkEndTime(untilMs);
+            }
         }
     }
+
+    /**
+     * A pause of landing that recurs every week. It replaces the window of the same {@code name}.
+     *
+     * @param from a local time after optional days, such as {@code 22:00}, {@code Fri 16:00} or {@code Mon-Fri 09:00}
+     * @param to the next local time of day, such as {@code 06:00}, or if {@code from} names one day also {@code Mon 08:00}
+     * @param zone a name of the time zone database, such as {@code Europe/Berlin}
+     * @param allowUrgent whether urgent changes and their stack ancestors still land; false if absent
+     */
+    public record FreezeWindowRequest(
+            String name,
+            String from,
+            String to,
+            String zone,
+            @Nullable String reason,
+            @Nullable Boolean allowUrgent) {
+        public FreezeWindowRequest {
+            TextChecks.checkId("name", name);
+            TextChecks.checkId("from", from);
+            TextChecks.checkId("to", to);
+            TextChecks.checkId("zone", zone);
+            if (reason != null) {
+                TextChecks.checkText("reason", reason, ApiLimits.MAX_TITLE_LENGTH);
+            }
+        }
+    }
+
+    public record RemoveFreezeWindowRequest(String name) {
+        public RemoveFreezeWindowRequest {
+            TextChecks.checkId("name", name);
+        }
+    }
+
+    /** An exception from the current freeze, for all changes or with {@code onlyUrgent} for urgent ones and their stack ancestors. */
+    public record LiftFreezeRequest(@Nullable Boolean onlyUrgent) {}
 
     /** A new bound on running plus cancelling builds. {@code budget} is boxed so that its absence is not read as 0. */
     public record BudgetRequest(Integer budget) {
@@ -67,10 +121,7 @@ public enum ControlEndpoint {
             String test, Long untilMs, @Nullable String reason) {
         public QuarantineRequest {
             checkTestName(test);
-            if (untilMs == null || untilMs > MAX_TIME_MS) {
-                throw ApiException.forField(
-                        "until_ms", untilMs == null ? "is required" : "must be before the year 10000, got " + untilMs);
-            }
+            checkEndTime(untilMs);
             if (reason != null) {
                 TextChecks.checkText("reason", reason, ApiLimits.MAX_TITLE_LENGTH);
             }
@@ -100,7 +151,14 @@ public enum ControlEndpoint {
 
     /** Returns whether the query parameter {@code queue} selects what the control applies to. */
     public boolean hasQueueParameter() {
-        return this == PAUSE || this == RESUME || this == ROLLBACK || this == QUARANTINE || this == END_QUARANTINE;
+        return this != BUDGET && this != DRAIN && this != UNDRAIN && this != URGENCY;
+    }
+
+    private static void checkEndTime(@Nullable Long untilMs) {
+        if (untilMs == null || untilMs > MAX_TIME_MS) {
+            throw ApiException.forField(
+                    "until_ms", untilMs == null ? "is required" : "must be before the year 10000, got " + untilMs);
+        }
     }
 
     /** No report yields another name, and a line break would add a further name to a build's list. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param usableSlotCount the slots of the workers that are not drained, suspected or quarantined
  * @param usesTeamCi true if a required job runs on the team's CI, and so needs no worker; otherwise absent
  * @param landingPause absent unless landing is paused
+ * @param freezeWindows absent if the queue has none
  * @param mainline absent without a repository, unless the mainline is broken
  * @param outage absent unless the builds of unrelated changes fail
  * @param problems the faults outside the queue that an operator must repair
@@ -44,11 +45,40 @@ public record QueueSummary(
         long usableSlotCount,
         @Nullable Boolean usesTeamCi,
         @Nullable Pause landingPause,
+        @Nullable List<FreezeWindowDetail> freezeWindows,
         @Nullable MainlineStatus mainline,
         @Nullable FaultStatus outage,
         List<HealthProblem> problems,
         long eventCursor) {
 
-    /** An operator's request that nothing lands, except urgent changes and their stack ancestors if {@code allowUrgent}. */
-    public record Pause(String actor, String reason, long pausedAtMs, boolean allowUrgent) {}
+    /**
+     * A period in which nothing lands, except urgent changes and their stack ancestors if {@code allowUrgent}.
+     *
+     * @param untilMs the end of this pause; absent if only an administrator ends it
+     * @param resumesAtMs when all changes can land again, after any adjoining pause or freeze; absent if that needs an administrator
+     * @param freezeWindow the window that causes the pause; absent for a manual one
+     * @param zone the time zone of that window
+     */
+    public record Pause(
+            String actor,
+            String reason,
+            long pausedAtMs,
+            boolean allowUrgent,
+            @Nullable Long untilMs,
+            @Nullable Long resumesAtMs,
+            @Nullable String freezeWindow,
+            @Nullable String zone) {
+        /** Returns a text such as {@code " until Mon 2027-01-11 08:00 CET"}, or an empty one if the pause has no end. */
+        public String describeEnd() {
+            if (untilMs == null) {
+                return "";
+            } else if (resumesAtMs == null) {
+                return " until at least " + TimeText.formatTime(untilMs, zone);
+            }
+            return resumesAtMs <= untilMs || freezeWindow != null
+                    ? " until " + TimeText.formatTime(resumesAtMs, zone)
+                    : " until " + TimeText.formatTime(untilMs, zone) + ", and another pause or freeze lasts until "
+                            + TimeText.formatTime(resumesAtMs, zone);
+        }
+    }
 }

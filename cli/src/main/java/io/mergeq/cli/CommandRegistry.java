@@ -45,6 +45,7 @@ final class CommandRegistry {
         CLASS_NAMES.put("queue", "client.QueueCommand");
         CLASS_NAMES.put("pause", "client.PauseCommand");
         CLASS_NAMES.put("resume", "client.ResumeCommand");
+        CLASS_NAMES.put("freeze", "client.FreezeCommand");
         CLASS_NAMES.put("budget", "client.BudgetCommand");
         CLASS_NAMES.put("urgent", "client.UrgentCommand");
         CLASS_NAMES.put("quarantine", "client.QuarantineCommand");

@@ -90,6 +90,11 @@ public final class Converters {
         }
     }
 
+    /** Parses a duration as configuration files have it, or a number of days. */
+    public static Duration parseDuration(String text) {
+        return text.matches("\\d{1,5}d") ? Duration.parse("P" + text) : Values.parseDuration(text);
+    }
+
     private static long parseTimeMs(String text, Function<Duration, Instant> resolveDuration, String durationName) {
         try {
             Instant time;
@@ -98,8 +103,7 @@ public final class Converters {
                         ? OffsetDateTime.parse(text).toInstant()
                         : LocalDate.parse(text).atStartOfDay(ZoneOffset.UTC).toInstant();
             } else {
-                time = resolveDuration.apply(
-                        text.matches("\\d{1,5}d") ? Duration.parse("P" + text) : Values.parseDuration(text));
+                time = resolveDuration.apply(parseDuration(text));
             }
             return Math.max(0, time.toEpochMilli());
         } catch (DateTimeException | IllegalArgumentException e) {

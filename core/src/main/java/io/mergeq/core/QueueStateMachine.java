@@ -111,7 +111,8 @@ public final class QueueStateMachine {
             return new Transition(cluster.timeMs, List.of(), exception.toRejection());
         }
         Control control = cluster.eventBuffer.findControl();
-        if (control != null) {
+        // The queues of a pattern have their own timers, so what time causes in the pattern is not passed on.
+        if (control != null && !(Command.InQueue.removeAddress(command) instanceof Command.AdvanceTime)) {
             new PatternQueues(cluster, this::affectQueue)
                     .propagateControl(name, control, cluster.queues.size() > queueCount);
         }

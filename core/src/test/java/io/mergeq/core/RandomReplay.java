@@ -209,7 +209,7 @@ final class RandomReplay {
                         .replaceAll(
                                 ", (includedDependencies|landedReferrers|conflictCandidates|hintedChanges|addedDependencies|jobs|labels)=\\[]",
                                 "")
-                        .replaceAll(", (submitter|jobUrl|claim|moveBarrier|holdHistory|position)=null", "")
+                        .replaceAll(", (submitter|jobUrl|claim|moveBarrier|holdHistory|position|untilMs)=null", "")
                         .replace(", limits=null", "")
                         .replace(", preferred=false, silentMs=0", "")
                         .replaceAll(", queues=\\[[a-z, ]*]", "")

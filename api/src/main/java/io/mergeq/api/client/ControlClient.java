@@ -3,8 +3,11 @@ package io.mergeq.api.client;
 import io.mergeq.api.ControlEndpoint;
 import io.mergeq.api.ControlEndpoint.BudgetRequest;
 import io.mergeq.api.ControlEndpoint.EndQuarantineRequest;
+import io.mergeq.api.ControlEndpoint.FreezeWindowRequest;
+import io.mergeq.api.ControlEndpoint.LiftFreezeRequest;
 import io.mergeq.api.ControlEndpoint.PauseRequest;
 import io.mergeq.api.ControlEndpoint.QuarantineRequest;
+import io.mergeq.api.ControlEndpoint.RemoveFreezeWindowRequest;
 import io.mergeq.api.ControlEndpoint.RollbackRequest;
 import io.mergeq.api.ControlEndpoint.UrgencyRequest;
 import io.mergeq.api.ControlPage;
@@ -30,11 +33,27 @@ public final class ControlClient {
     }
 
     public QueueSummary pauseLanding(String reason) {
-        return applyControl(ControlEndpoint.PAUSE, "", new PauseRequest(reason, null));
+        return pauseLanding(new PauseRequest(reason, null, null));
     }
 
     public QueueSummary pauseLandingExceptUrgent(String reason) {
-        return applyControl(ControlEndpoint.PAUSE, "", new PauseRequest(reason, true));
+        return pauseLanding(new PauseRequest(reason, true, null));
+    }
+
+    public QueueSummary pauseLanding(PauseRequest request) {
+        return applyControl(ControlEndpoint.PAUSE, "", request);
+    }
+
+    public QueueSummary setFreezeWindow(FreezeWindowRequest request) {
+        return applyControl(ControlEndpoint.SET_FREEZE_WINDOW, "", request);
+    }
+
+    public QueueSummary removeFreezeWindow(String name) {
+        return applyControl(ControlEndpoint.REMOVE_FREEZE_WINDOW, "", new RemoveFreezeWindowRequest(name));
+    }
+
+    public QueueSummary liftFreeze(boolean onlyUrgent) {
+        return applyControl(ControlEndpoint.LIFT_FREEZE, "", new LiftFreezeRequest(onlyUrgent));
     }
 
     public QueueSummary resumeLanding() {

@@ -268,10 +268,24 @@ public sealed interface LogEvent {
     @JsonTypeName("session_closed")
     record SessionClosed(String session, String worker) implements LogEvent {}
 
-    /** {@code allowUrgent} is true or absent. */
+    /** {@code allowUrgent} is true or absent. {@code untilMs} is absent for a pause without an end time. */
     @JsonTypeName("landing_paused")
     record LandingPaused(
-            String reason, String actor, @Nullable Boolean allowUrgent) implements LogEvent {}
+            String reason,
+            String actor,
+            @Nullable Boolean allowUrgent,
+            @Nullable Long untilMs) implements LogEvent {}
+
+    @JsonTypeName("freeze_window_set")
+    record FreezeWindowSet(
+            String name, String from, String to, String zone, String reason, boolean allowUrgent, String actor)
+            implements LogEvent {}
+
+    @JsonTypeName("freeze_window_removed")
+    record FreezeWindowRemoved(String name, String actor) implements LogEvent {}
+
+    @JsonTypeName("freeze_lifted")
+    record FreezeLifted(boolean onlyUrgent, String actor) implements LogEvent {}
 
     @JsonTypeName("landing_resumed")
     record LandingResumed(String actor) implements LogEvent {}

@@ -14,6 +14,7 @@ import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.BuildSpec;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FreezeWindow;
 import io.mergeq.core.model.Priority;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.QueueSettings;
@@ -207,7 +208,32 @@ public final class LogEventMapper implements QueueEventVisitor, Control.Visitor<
 
     @Override
     public void visit(Control.PauseLanding paused) {
-        result = new LogEvent.LandingPaused(paused.reason(), paused.actor(), paused.allowUrgent() ? true : null);
+        result = new LogEvent.LandingPaused(
+                paused.reason(), paused.actor(), paused.allowUrgent() ? true : null, paused.untilMs());
+    }
+
+    @Override
+    public void visit(Control.SetFreezeWindow set) {
+        FreezeWindow window = set.window();
+        ScheduleText text = ScheduleText.fromSchedule(window.schedule());
+        result = new LogEvent.FreezeWindowSet(
+                window.name(),
+                text.from(),
+                text.to(),
+                window.zone().id(),
+                window.reason(),
+                window.allowUrgent(),
+                set.actor());
+    }
+
+    @Override
+    public void visit(Control.RemoveFreezeWindow removal) {
+        result = new LogEvent.FreezeWindowRemoved(removal.name(), removal.actor());
+    }
+
+    @Override
+    public void visit(Control.LiftFreeze lift) {
+        result = new LogEvent.FreezeLifted(lift.onlyUrgent(), lift.actor());
     }
 
     @Override

@@ -6,11 +6,9 @@ import io.mergeq.api.JobDetail;
 import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.MainlineStatus.Breakage;
 import io.mergeq.api.MainlineStatus.Health;
-import io.mergeq.api.QueueSummary;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.Fault;
 import io.mergeq.core.model.LandingIntent;
-import io.mergeq.core.model.LandingPause;
 import io.mergeq.core.model.MainlineBreakage;
 import io.mergeq.core.model.MainlineRewrite;
 import io.mergeq.core.model.MainlineRollback;
@@ -35,12 +33,6 @@ public final class StatusMapper {
 
     public static <E extends Enum<E>> @Nullable E convertNullableEnum(@Nullable Enum<?> value, Class<E> type) {
         return value == null ? null : convertEnum(value, type);
-    }
-
-    public static QueueSummary.@Nullable Pause fromPause(@Nullable LandingPause pause) {
-        return pause == null
-                ? null
-                : new QueueSummary.Pause(pause.actor(), pause.reason(), pause.pausedAtMs(), pause.allowUrgent());
     }
 
     /** Returns the quarantine of each worker by its name. Each queue has one for each job that the worker fails. */

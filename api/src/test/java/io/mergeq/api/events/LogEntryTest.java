@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.mergeq.api.ControlEndpoint.FreezeWindowRequest;
+import io.mergeq.api.mapping.FreezeMapper;
 import io.mergeq.api.mapping.LogEventMapper;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.event.MainlineEvent;
@@ -95,6 +97,11 @@ class LogEntryTest {
             new MainlineEvent.ChangeReleased(CHANGE.id(), 2, List.of("t")),
             new QueueEvent.ControlApplied(new Control.ResolveRollback("c0", MainlineRollback.Action.PUSH, "admin")),
             new QueueEvent.ControlApplied(new Control.RequireConfirmation("restore")),
+            new QueueEvent.ControlApplied(new Control.SetFreezeWindow(
+                    FreezeMapper.toWindow(new FreezeWindowRequest("night", "22:00", "06:00", "UTC", null, null)),
+                    "admin")),
+            new QueueEvent.ControlApplied(new Control.LiftFreeze(true, "admin")),
+            new QueueEvent.ControlApplied(new Control.RemoveFreezeWindow("night", "admin")),
             new QueueEvent.ControlApplied(new Control.QuarantineTest("a#b", 9, "slow", "admin")),
             new QueueEvent.ControlApplied(new Control.EndTestQuarantine("a#b", "admin")),
             new QueueEvent.ControlApplied(new Control.ConfirmChanges(List.of(CHANGE.id()), "admin")),

@@ -2,15 +2,20 @@ package io.mergeq.cli.client;
 
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.FaultStatus;
+import io.mergeq.api.FreezeWindowDetail;
 import io.mergeq.api.HealthProblem;
 import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.QueueNames;
 import io.mergeq.api.QueueSummary;
+import io.mergeq.api.TimeText;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
 import io.mergeq.cli.TerminalText;
 import java.time.Clock;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** Prints the summary of the queue. */
@@ -48,12 +53,15 @@ record QueuePrinter(OutputOptions output, Clock clock) {
         }
         QueueSummary.Pause pause = queue.landingPause();
         if (pause != null) {
-            fields.addRow(
-                    "Landing",
-                    (pause.allowUrgent() ? "only urgent changes, paused for " : "paused for ")
-                            + TerminalText.formatDuration(clock.millis() - pause.pausedAtMs()) + " by " + pause.actor()
-                            + ": " + pause.reason());
+            fields.addRow("Landing", (pause.allowUrgent() ? "only urgent changes, " : "") + describePause(pause));
         }
+        Objects.requireNonNullElse(queue.freezeWindows(), List.<FreezeWindowDetail>of()).stream()
+                .filter(window -> !window.inEffect() && (pause == null || pause.freezeWindow() == null))
+                .min(Comparator.comparingLong(FreezeWindowDetail::startMs))
+                .ifPresent(window -> fields.addRow(
+                        "Next freeze",
+                        window.name() + ", " + TimeText.formatTime(window.startMs(), window.zone()) + " to "
+                                + TimeText.formatTime(window.endMs(), window.zone())));
         if (queue.unconfirmedCount() > 0) {
             fields.addRow(
                     "Unconfirmed",
@@ -81,6 +89,13 @@ record QueuePrinter(OutputOptions output, Clock clock) {
             addMainlineRows(fields, queue.mainline());
         }
         return fields;
+    }
+
+    private String describePause(QueueSummary.Pause pause) {
+        return pause.freezeWindow() != null
+                ? "frozen" + pause.describeEnd() + " by " + pause.reason()
+                : "paused for " + TerminalText.formatDuration(clock.millis() - pause.pausedAtMs()) + " by "
+                        + pause.actor() + pause.describeEnd() + ": " + pause.reason();
     }
 
     private static boolean hasOtherQueues(QueueSummary queue) {

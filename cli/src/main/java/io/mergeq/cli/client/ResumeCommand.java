@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** {@code mergeq resume}. */
-@Command(name = "resume", description = "Resume landing after a pause.")
+@Command(name = "resume", description = "Resume landing after a pause. A freeze window stays in effect.")
 public final class ResumeCommand extends AbstractControlCommand {
     @Mixin
     private QueueSelectionOptions queues = new QueueSelectionOptions();
@@ -20,11 +20,24 @@ public final class ResumeCommand extends AbstractControlCommand {
         if (queues.getName().equals(QueueNames.ALL)) {
             client.getQueues().listQueues().queues().stream()
                     .filter(queue -> queue.conditions().contains(QueueDetail.Condition.PAUSED))
-                    .forEach(queue -> getErrorWriter()
-                            .printf(
-                                    "Queue %1$s stays paused until you run 'mergeq resume --queue %1$s'.%n",
-                                    queue.name()));
+                    .forEach(queue ->
+                            printRemainingPause(client.forQueue(queue.name()).getQueueSummary()));
+        } else {
+            printRemainingPause(summary);
         }
         return summary;
+    }
+
+    private void printRemainingPause(QueueSummary queue) {
+        QueueSummary.Pause pause = queue.landingPause();
+        if (pause != null && pause.freezeWindow() != null) {
+            getErrorWriter()
+                    .printf(
+                            "Queue %1$s stays frozen%2$s, unless you run 'mergeq freeze lift --queue %1$s'.%n",
+                            queue.queue(), pause.describeEnd());
+        } else if (pause != null) {
+            getErrorWriter()
+                    .printf("Queue %1$s stays paused until you run 'mergeq resume --queue %1$s'.%n", queue.queue());
+        }
     }
 }

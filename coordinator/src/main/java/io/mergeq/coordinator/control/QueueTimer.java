@@ -14,6 +14,7 @@ final class QueueTimer {
     private final QueueReplica replica;
     private final CommandExecutor commands;
     private final Set<QueueName> queuesWithCommand = new HashSet<>();
+    private boolean zoneUpdatesProposed;
 
     QueueTimer(EventLoop loop, QueueReplica replica, CommandExecutor commands) {
         this.loop = loop;
@@ -21,11 +22,24 @@ final class QueueTimer {
         this.commands = commands;
     }
 
+    private void proposeZoneUpdates() {
+        zoneUpdatesProposed = true;
+        for (Command update :
+                FreezeZoneUpdates.listCommands(replica.getStore().getView().getCluster())) {
+            loop.handleCompletion(
+                    commands.executeCommand(update), rejection -> {}, error -> zoneUpdatesProposed = false);
+        }
+    }
+
     void handleTick() {
+        if (!zoneUpdatesProposed) {
+            proposeZoneUpdates();
+        }
         long nowMs = replica.getClock().getNowMs();
         for (QueueView queue : replica.getStore().getView().getCluster().getQueues()) {
             QueueName name = queue.getName();
             boolean isDue = queue.getAttribution().getNextTimerAtMs() <= nowMs
+                    || queue.getControls().isPauseUpdateDue(nowMs)
                     || !queue.getControls().testQuarantines().listExpired(nowMs).isEmpty();
             if (isDue && queuesWithCommand.add(name)) {
                 loop.handleCompletion(

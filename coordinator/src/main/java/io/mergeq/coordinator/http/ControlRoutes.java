@@ -7,13 +7,17 @@ import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ControlEndpoint;
 import io.mergeq.api.ControlEndpoint.BudgetRequest;
 import io.mergeq.api.ControlEndpoint.EndQuarantineRequest;
+import io.mergeq.api.ControlEndpoint.FreezeWindowRequest;
+import io.mergeq.api.ControlEndpoint.LiftFreezeRequest;
 import io.mergeq.api.ControlEndpoint.PauseRequest;
 import io.mergeq.api.ControlEndpoint.QuarantineRequest;
+import io.mergeq.api.ControlEndpoint.RemoveFreezeWindowRequest;
 import io.mergeq.api.ControlEndpoint.RollbackRequest;
 import io.mergeq.api.ControlEndpoint.UrgencyRequest;
 import io.mergeq.api.ControlPage;
 import io.mergeq.api.QueueNames;
 import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.mapping.FreezeMapper;
 import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.auth.RepositoryRights.Level;
@@ -45,8 +49,29 @@ record ControlRoutes(QueueService service, QueueAccess access, QueueRoutes queue
         addControl(router, ControlEndpoint.PAUSE, call -> {
             PauseRequest request = call.readBody(PauseRequest.class);
             return new Control.PauseLanding(
-                    request.reason(), call.getUserName(), Boolean.TRUE.equals(request.allowUrgent()));
+                    request.reason(),
+                    call.getUserName(),
+                    Boolean.TRUE.equals(request.allowUrgent()),
+                    /* allQueues= */ false,
+                    request.untilMs());
         });
+        addControl(
+                router,
+                ControlEndpoint.SET_FREEZE_WINDOW,
+                call -> new Control.SetFreezeWindow(
+                        FreezeMapper.toWindow(call.readBody(FreezeWindowRequest.class)), call.getUserName()));
+        addControl(
+                router,
+                ControlEndpoint.REMOVE_FREEZE_WINDOW,
+                call -> new Control.RemoveFreezeWindow(
+                        call.readBody(RemoveFreezeWindowRequest.class).name(), call.getUserName()));
+        addControl(
+                router,
+                ControlEndpoint.LIFT_FREEZE,
+                call -> new Control.LiftFreeze(
+                        Boolean.TRUE.equals(
+                                call.readBody(LiftFreezeRequest.class).onlyUrgent()),
+                        call.getUserName()));
         addControlWithoutBody(router, ControlEndpoint.RESUME, call -> new Control.ResumeLanding(call.getUserName()));
         addControl(
                 router,
@@ -128,6 +153,8 @@ record ControlRoutes(QueueService service, QueueAccess access, QueueRoutes queue
             case ROLLBACK, QUARANTINE, END_QUARANTINE ->
                 QueueTargets.forQueue(
                         access.openBranchQueue(call, Level.ADMINISTER).getName());
+            case SET_FREEZE_WINDOW, REMOVE_FREEZE_WINDOW, LIFT_FREEZE ->
+                QueueTargets.forQueue(access.openQueue(call, Level.ADMINISTER).getName());
             case BUDGET, DRAIN, UNDRAIN ->
                 QueueTargets.forQueue(access.openQueue(call, QueueName.DEFAULT, Level.ADMINISTER)
                         .getName());
@@ -196,7 +223,7 @@ record ControlRoutes(QueueService service, QueueAccess access, QueueRoutes queue
 
     /** These controls only stop work, so they stay a single request. */
     private static boolean isSafeToDelay(Control control) {
-        return (control instanceof Control.PauseLanding pause && !pause.allowUrgent())
+        return (control instanceof Control.PauseLanding pause && !pause.allowUrgent() && pause.untilMs() == null)
                 || (control instanceof Control.SetWorkerDrained drain && drain.drained());
     }
 

@@ -5,6 +5,7 @@ import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.FaultStatus;
 import io.mergeq.api.QueueNames;
 import io.mergeq.api.QueueSummary;
+import io.mergeq.api.mapping.FreezeMapper;
 import io.mergeq.api.mapping.QueueMapper;
 import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.config.Labels;
@@ -110,8 +111,9 @@ record QueueRoutes(
                         .mapToLong(WorkerSession::slotCount)
                         .sum(),
                 queues.stream().anyMatch(queue -> queue.getLedger().getJobs().usesTeamCi()) ? true : null,
-                named.map(queue -> StatusMapper.fromPause(queue.getLandingPause()))
+                named.map(queue -> FreezeMapper.findPause(queue, /* isUrgent= */ false))
                         .orElse(null),
+                named.map(FreezeMapper::listWindows).orElse(null),
                 named.map(queue -> StatusMapper.fromMainline(queue.getMainline()))
                         .orElse(null),
                 named.map(queue ->

@@ -79,6 +79,13 @@ final class VirtualCluster {
         startNodes(Instant.parse("2030-01-01T00:00:00Z").plusMillis(loop.getNowMs()), peerDecorator);
     }
 
+    /** Like {@link #restartNodes()}, after a downtime that lasts until a majority of the wall clocks show {@code time}. */
+    void restartNodesAt(Instant time) {
+        consensus.removeNodes();
+        stores.clear();
+        startNodes(time.plus(Duration.ofHours(1)), (peerId, service) -> service);
+    }
+
     private void startNodes(Instant firstWallTime, BiFunction<String, PeerService, PeerService> peerDecorator) {
         for (String nodeId : NODE_IDS) {
             Instant wallTime = firstWallTime.minus(Duration.ofHours(stores.size()));

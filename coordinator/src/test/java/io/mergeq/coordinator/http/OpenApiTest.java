@@ -122,6 +122,11 @@ class OpenApiTest {
                 "{'test':'a#b','until_ms':99999999999999,'reason':'slow'}",
                 200);
         checkExchange("GET /v1/tests", "", 200);
+        checkControl("freeze-window", "{'name':'a','from':'Mon 00:00','to':'Fri 00:00','zone':'UTC','reason':'r'}");
+        checkControl("freeze-window", "{'name':'b','from':'Thu 00:00','to':'Tue 00:00','zone':'UTC'}");
+        checkControl("lift-freeze", "{'only_urgent':true}");
+        checkControl("remove-freeze-window", "{'name':'a'}");
+        checkControl("remove-freeze-window", "{'name':'b'}");
         checkExchange(
                 "POST /v1/queue/end-quarantine?control_version="
                         + server.client.getQueueSummary().controlVersion(),
@@ -211,5 +216,13 @@ class OpenApiTest {
                 .flatMap(path -> path.getValue().properties().stream()
                         .map(method -> method.getKey().toUpperCase(Locale.ROOT) + " " + path.getKey()))
                 .toList();
+    }
+
+    private void checkControl(String name, String body) throws Exception {
+        checkExchange(
+                "POST /v1/queue/" + name + "?control_version="
+                        + server.client.getQueueSummary().controlVersion(),
+                body,
+                200);
     }
 }

@@ -203,7 +203,7 @@ class QueueRoutesTest {
         assertThat(tools.getQueueSummary().landingPause()).isEqualTo(ownPause);
         assertThat(tools.getEvents(cursor, 10, Duration.ZERO).events())
                 .extracting(LogEntry::event)
-                .endsWith(new LogEvent.LandingPaused("freeze", "admin", true));
+                .endsWith(new LogEvent.LandingPaused("freeze", "admin", true, null));
     }
 
     @Test

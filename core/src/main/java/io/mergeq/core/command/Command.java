@@ -389,7 +389,7 @@ public sealed interface Command {
         }
     }
 
-    /** Does what has become due with time alone: see {@link AttributionView#getNextTimerAtMs}. */
+    /** Does what has become due with time alone: see {@link AttributionView#getNextTimerAtMs}, and the ends of pauses and quarantines. */
     record AdvanceTime() implements Command {
         @Override
         public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {

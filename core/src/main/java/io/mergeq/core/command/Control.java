@@ -1,6 +1,7 @@
 package io.mergeq.core.command;
 
 import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FreezeWindow;
 import io.mergeq.core.model.MainlineRollback;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.QueueSetting;
@@ -17,6 +18,12 @@ public sealed interface Control extends Command.OperatorCommand {
         void visit(PauseLanding command) throws X;
 
         void visit(ResumeLanding command) throws X;
+
+        void visit(SetFreezeWindow command) throws X;
+
+        void visit(RemoveFreezeWindow command) throws X;
+
+        void visit(LiftFreeze command) throws X;
 
         void visit(SetWorkerDrained command) throws X;
 
@@ -77,8 +84,18 @@ public sealed interface Control extends Command.OperatorCommand {
      *
      * @param allowUrgent whether urgent changes and their stack ancestors still land
      * @param allQueues whether it is part of a pause of all queues, which leaves the queue's own pause in place
+     * @param untilMs when it ends, or null
      */
-    record PauseLanding(String reason, String actor, boolean allowUrgent, boolean allQueues) implements Control {
+    record PauseLanding(
+            String reason,
+            String actor,
+            boolean allowUrgent,
+            boolean allQueues,
+            @Nullable Long untilMs) implements Control {
+        public PauseLanding(String reason, String actor, boolean allowUrgent, boolean allQueues) {
+            this(reason, actor, allowUrgent, allQueues, null);
+        }
+
         public PauseLanding(String reason, String actor) {
             this(reason, actor, false);
         }
@@ -98,7 +115,7 @@ public sealed interface Control extends Command.OperatorCommand {
         }
     }
 
-    /** Ends every pause of the queue, or with {@code allQueues} only the pause of all queues. */
+    /** Ends every manual pause of the queue, or with {@code allQueues} only the pause of all queues. */
     record ResumeLanding(String actor, boolean allQueues) implements Control {
         public ResumeLanding(String actor) {
             this(actor, false);
@@ -107,6 +124,47 @@ public sealed interface Control extends Command.OperatorCommand {
         @Override
         public String getSettingName() {
             return "the landing pause";
+        }
+
+        @Override
+        public <X extends Exception> void accept(Visitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** A control that changes the pauses that freeze windows cause. */
+    sealed interface FreezeControl extends Control {}
+
+    /** Adds {@code window}, or replaces the window of its name and ends any lift of it. */
+    record SetFreezeWindow(FreezeWindow window, String actor) implements FreezeControl {
+        @Override
+        public String getSettingName() {
+            return "freeze window " + window.name();
+        }
+
+        @Override
+        public <X extends Exception> void accept(Visitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    record RemoveFreezeWindow(String name, String actor) implements FreezeControl {
+        @Override
+        public String getSettingName() {
+            return "freeze window " + name;
+        }
+
+        @Override
+        public <X extends Exception> void accept(Visitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Lets all changes, or only urgent ones, land during the rest of the current occurrences of the queue's freeze windows. */
+    record LiftFreeze(boolean onlyUrgent, String actor) implements FreezeControl {
+        @Override
+        public String getSettingName() {
+            return "the lift of the freeze";
         }
 
         @Override

@@ -95,7 +95,8 @@ public final class CommandVersions {
 
     /** Returns {@code pause} as part of a pause of all queues. A {@code rulesVersion} with only one queue gets it unchanged. */
     public static Control widenPause(Control.PauseLanding pause, int rulesVersion) {
-        Control widened = new Control.PauseLanding(pause.reason(), pause.actor(), pause.allowUrgent(), true);
+        Control widened =
+                new Control.PauseLanding(pause.reason(), pause.actor(), pause.allowUrgent(), true, pause.untilMs());
         return findRejection(widened, rulesVersion) == null ? widened : pause;
     }
 
@@ -114,7 +115,8 @@ public final class CommandVersions {
                 || (command instanceof AttributionCommand.FundCheck check
                         && check.purpose() == AttributionCheck.Purpose.CI_TEST)
                 || (command instanceof AttributionCommand.FundConfirmation hedge && hedge.isHedge())
-                || (command instanceof Control.PauseLanding allPause && allPause.allQueues())
+                || (command instanceof Control.PauseLanding newPause
+                        && (newPause.allQueues() || newPause.untilMs() != null))
                 || (command instanceof Control.ResumeLanding resumption && resumption.allQueues())
                 || (command instanceof MainlineCommand.BeginLanding begin
                         && begin.intent().members().stream().anyMatch(member -> member.group() != null))) {

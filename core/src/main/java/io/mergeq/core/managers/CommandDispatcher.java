@@ -117,6 +117,7 @@ public final class CommandDispatcher implements CommandVisitor<CommandRejectedEx
     @Override
     public void visit(Command.AdvanceTime advance) {
         queue.builds.getTestQuarantines().endExpiredQuarantines();
+        queue.pauses.advanceTime();
     }
 
     @Override

@@ -10,15 +10,11 @@ import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.model.Internal;
-import io.mergeq.core.model.LandingPause;
-import io.mergeq.core.model.LandingPauses;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.state.ControlRequests;
-import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueState;
 import io.mergeq.core.verdicts.VerdictManager;
 import java.util.List;
-import java.util.Objects;
 
 /** Applies operator controls. Each use emits an event that names its actor. */
 @Internal
@@ -26,8 +22,11 @@ public final class ControlManager implements Control.Visitor<CommandRejectedExce
     private final QueueState state;
     private final VerdictManager verdicts;
     private final TestQuarantineManager testQuarantines;
+    private final PauseManager pauses;
 
-    public ControlManager(QueueState state, VerdictManager verdicts, TestQuarantineManager testQuarantines) {
+    ControlManager(
+            QueueState state, VerdictManager verdicts, TestQuarantineManager testQuarantines, PauseManager pauses) {
+        this.pauses = pauses;
         this.testQuarantines = testQuarantines;
         this.state = state;
         this.verdicts = verdicts;
@@ -68,50 +67,7 @@ public final class ControlManager implements Control.Visitor<CommandRejectedExce
     public void applyControl(Control control) throws CommandRejectedException {
         control.accept(this);
         (control.isClusterWide() ? state.cluster.events : state.events).add(new QueueEvent.ControlApplied(control));
-        if (isOverridden(control)) {
-            emitEffectivePause(control.actor());
-        }
-    }
-
-    /** Replaces the pauses of a pattern's queue, after a control of the pattern by {@code actor}. */
-    void inheritPauses(LandingPauses pauses, String actor) {
-        LandingPause previous = state.getLandingPause();
-        setPauses(pauses);
-        if (!Objects.equals(previous, state.getLandingPause())) {
-            emitEffectivePause(actor);
-        }
-    }
-
-    /** Returns whether a pause of another scope is in effect after {@code control}, whose event alone would then misstate the queue. */
-    private boolean isOverridden(Control control) {
-        LandingPause effective = state.getLandingPause();
-        return control instanceof Control.PauseLanding pause
-                ? !createPause(pause).equals(effective)
-                : control instanceof Control.ResumeLanding && effective != null;
-    }
-
-    private void emitEffectivePause(String resumingActor) {
-        LandingPause pause = state.getLandingPause();
-        state.events.add(new QueueEvent.ControlApplied(
-                pause == null
-                        ? new Control.ResumeLanding(resumingActor)
-                        : new Control.PauseLanding(pause.reason(), pause.actor(), pause.allowUrgent())));
-    }
-
-    private LandingPause createPause(Control.PauseLanding command) {
-        return new LandingPause(command.actor(), command.reason(), state.getTimeMs(), command.allowUrgent());
-    }
-
-    private void setPauses(LandingPauses pauses) {
-        state.controls = state.controls.withPauses(pauses);
-        if (state.getLandingPause() == null) {
-            state.graph.getChanges().forEach(verdicts::scheduleEvaluation);
-        } else {
-            state.graph.orderStale = true;
-            state.graph.getChanges().stream()
-                    .filter(PendingChange::isPrioritized)
-                    .forEach(verdicts::scheduleEvaluation);
-        }
+        pauses.completeControl(control);
     }
 
     @Override
@@ -120,15 +76,28 @@ public final class ControlManager implements Control.Visitor<CommandRejectedExce
     }
 
     @Override
-    public void visit(Control.PauseLanding command) {
-        LandingPauses pauses = state.controls.pauses();
-        LandingPause pause = createPause(command);
-        setPauses(command.allQueues() ? pauses.withAllQueues(pause) : pauses.withOwn(pause));
+    public void visit(Control.PauseLanding command) throws CommandRejectedException {
+        pauses.pauseLanding(command);
     }
 
     @Override
     public void visit(Control.ResumeLanding command) {
-        setPauses(command.allQueues() ? state.controls.pauses().withAllQueues(null) : LandingPauses.NONE);
+        pauses.resumeLanding(command);
+    }
+
+    @Override
+    public void visit(Control.SetFreezeWindow command) throws CommandRejectedException {
+        pauses.setWindow(command.window());
+    }
+
+    @Override
+    public void visit(Control.RemoveFreezeWindow command) throws CommandRejectedException {
+        pauses.removeWindow(command.name());
+    }
+
+    @Override
+    public void visit(Control.LiftFreeze command) throws CommandRejectedException {
+        pauses.liftFreeze(command.onlyUrgent());
     }
 
     @Override

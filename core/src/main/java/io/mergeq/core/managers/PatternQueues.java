@@ -22,7 +22,7 @@ public record PatternQueues(ClusterState cluster, Function<QueueName, QueueManag
                 .toList();
     }
 
-    /** Returns whether a new queue of the same branch would get the settings, the pause and the quarantined tests that {@code queue} has. */
+    /** Returns whether a new queue of the same branch would get the settings, the pause, the freeze windows and the quarantined tests that {@code queue} has. */
     static boolean isInherited(QueueState queue) {
         QueueName parentName = queue.getSettings().parent();
         if (parentName == null) {
@@ -31,6 +31,7 @@ public record PatternQueues(ClusterState cluster, Function<QueueName, QueueManag
         QueueState parent = queue.cluster.getQueue(parentName);
         return queue.getSettings().equals(parent.getSettings().withIdentityOf(queue.getSettings()))
                 && !queue.hasOwnPause()
+                && queue.controls.freezes().windows().isEmpty()
                 && queue.controls.testQuarantines().streamActive().findAny().isEmpty()
                 && (queue.getLandingPause() == null) == (parent.getLandingPause() == null);
     }
@@ -58,11 +59,7 @@ public record PatternQueues(ClusterState cluster, Function<QueueName, QueueManag
         if (control instanceof Control.SetQueue set && addsQueue) {
             QueueName parent = set.settings().parent();
             if (parent != null) {
-                LandingPauses pauses = cluster.getQueue(parent).controls.pauses();
-                managersByQueue
-                        .apply(set.queue())
-                        .controls
-                        .inheritPauses(new LandingPauses(null, pauses.own(), pauses.allQueues()), set.actor());
+                inheritPauses(cluster.getQueue(parent), set);
             }
         } else if (control instanceof Control.SetQueue set) {
             for (QueueState child : listChildren(cluster, set.queue())) {
@@ -86,12 +83,32 @@ public record PatternQueues(ClusterState cluster, Function<QueueName, QueueManag
                     queue,
                     resumption.actor(),
                     child -> (resumption.allQueues() ? child : child.withPattern(null)).withAllQueues(null));
+        } else if (control instanceof Control.FreezeControl freeze) {
+            listChildren(cluster, queue).forEach(child -> propagateFreeze(freeze, cluster.getQueue(queue), child));
         }
+    }
+
+    private void inheritPauses(QueueState parent, Control.SetQueue addition) {
+        LandingPauses pauses = parent.controls.pauses();
+        PauseManager child = managersByQueue.apply(addition.queue()).pauses;
+        child.replacePauses(new LandingPauses(null, pauses.own(), pauses.allQueues(), null), addition.actor());
+        child.inheritLifts(parent.controls.freezes().lifts());
+        child.updateSchedule();
+    }
+
+    private void propagateFreeze(Control.FreezeControl control, QueueState parent, QueueState child) {
+        PauseManager pauses = managersByQueue.apply(child.getName()).pauses;
+        if (control instanceof Control.LiftFreeze) {
+            pauses.inheritLifts(parent.controls.freezes().lifts());
+        } else if (control instanceof Control.SetFreezeWindow set) {
+            pauses.endLift(set.window().name());
+        }
+        pauses.updateSchedule();
     }
 
     private void updateChildPauses(QueueName parent, String actor, UnaryOperator<LandingPauses> update) {
         for (QueueState child : listChildren(cluster, parent)) {
-            managersByQueue.apply(child.getName()).controls.inheritPauses(update.apply(child.controls.pauses()), actor);
+            managersByQueue.apply(child.getName()).pauses.replacePauses(update.apply(child.controls.pauses()), actor);
         }
     }
 

@@ -31,6 +31,7 @@ public final class QueueManagers implements SubmissionView {
     final BranchSubmissionManager branches;
     final AttributionManager attribution;
     final ControlManager controls;
+    final PauseManager pauses;
     public final BuildRequestFactory buildRequests;
     final LandingManager landings;
     private final Attributor attributor;
@@ -46,7 +47,8 @@ public final class QueueManagers implements SubmissionView {
         this.branches = new BranchSubmissionManager(state, submissions, verdicts);
         this.attributor = attributorFactory.apply(builds, verdicts);
         this.attribution = new AttributionManager(state, builds, verdicts);
-        this.controls = new ControlManager(state, verdicts, builds.getTestQuarantines());
+        this.pauses = new PauseManager(state, verdicts);
+        this.controls = new ControlManager(state, verdicts, builds.getTestQuarantines(), pauses);
         this.buildRequests = new BuildRequestFactory(state);
         this.landings = new LandingManager(state, builds, verdicts, attributor);
     }

@@ -1,8 +1,43 @@
 package io.mergeq.core.model;
 
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
 /**
- * An operator's request that nothing lands. Builds continue.
+ * An operator's request that nothing lands, or one occurrence of a {@link FreezeWindow}. Builds continue.
  *
  * @param allowUrgent whether urgent changes and their stack ancestors still land
+ * @param untilMs null if only an operator ends it
+ * @param freezeWindow the name of the window that causes it, if any
  */
-public record LandingPause(String actor, String reason, long pausedAtMs, boolean allowUrgent) {}
+public record LandingPause(
+        String actor,
+        String reason,
+        long pausedAtMs,
+        boolean allowUrgent,
+        @Nullable Long untilMs,
+        @Nullable String freezeWindow) {
+    /** The actor of what a freeze window, or the end time of a pause, causes. */
+    public static final String SCHEDULE_ACTOR = "(schedule)";
+
+    /** Among equally strict pauses, the one that ends last is first. */
+    public static final Comparator<LandingPause> STRICTEST_FIRST = Comparator.comparing(LandingPause::allowUrgent)
+            .thenComparing(LandingPause::getEndMs, Comparator.reverseOrder());
+
+    public LandingPause(String actor, String reason, long pausedAtMs, boolean allowUrgent) {
+        this(actor, reason, pausedAtMs, allowUrgent, null, null);
+    }
+
+    /** Returns {@link Long#MAX_VALUE} for a pause without an end time. */
+    public long getEndMs() {
+        return untilMs == null ? Long.MAX_VALUE : untilMs;
+    }
+
+    public boolean hasTakenEffect(long timeMs) {
+        return freezeWindow == null || pausedAtMs - FreezeWindow.START_MARGIN_MS <= timeMs;
+    }
+
+    public boolean stopsChange(boolean isUrgent) {
+        return !(allowUrgent && isUrgent);
+    }
+}

@@ -4,13 +4,18 @@ import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.ControlState;
 import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.FreezeCalendar;
+import io.mergeq.core.model.FreezeWindow;
+import io.mergeq.core.model.Freezes;
 import io.mergeq.core.model.LandingPause;
+import io.mergeq.core.model.LandingSchedule;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.QueueSettings;
 import io.mergeq.core.model.SequenceIndex;
 import io.mergeq.core.model.Verdict;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,8 +85,32 @@ public interface QueueView extends SequenceIndex {
     /** Returns the number of changes that ended in {@code state}. */
     long getFinalCount(FinalState state);
 
+    /** Returns the strictest pause. It includes a freeze that has started since the last command of this queue. */
     default @Nullable LandingPause getLandingPause() {
-        return getControls().pauses().findEffectivePause();
+        ControlState controls = getControls();
+        LandingPause stored = controls.pauses().findEffectivePause();
+        if (!controls.freezes().isUpdateDue(getTimeMs())) {
+            return stored;
+        }
+        return Stream.of(stored, getFreezeCalendar().findPause(getTimeMs()))
+                .filter(Objects::nonNull)
+                .min(LandingPause.STRICTEST_FIRST)
+                .orElse(null);
+    }
+
+    default LandingSchedule getLandingSchedule() {
+        return new LandingSchedule(getControls().pauses(), getFreezeCalendar());
+    }
+
+    /** Returns the queue's own freeze windows, and then those of its pattern that they do not replace. */
+    default FreezeCalendar getFreezeCalendar() {
+        Freezes own = getControls().freezes();
+        Stream<FreezeWindow> inherited = Stream.ofNullable(getSettings().parent())
+                .flatMap(name -> Stream.ofNullable(getCluster().findQueue(name)))
+                .flatMap(pattern -> pattern.getControls().freezes().windows().stream())
+                .filter(window -> !own.hasWindow(window.name()));
+        return new FreezeCalendar(
+                Stream.concat(own.windows().stream(), inherited).toList(), own.lifts());
     }
 
     /** Returns whether the queue has a pause that did not come from its pattern. */
@@ -91,7 +120,7 @@ public interface QueueView extends SequenceIndex {
 
     default boolean isLandingPausedFor(PendingChange change) {
         LandingPause pause = getLandingPause();
-        return pause != null && !(pause.allowUrgent() && change.isPrioritized());
+        return pause != null && pause.stopsChange(change.isPrioritized());
     }
 
     MainlineView getMainline();
