@@ -12,3 +12,7 @@ All of this must happen before the leader's next fetch, and while the deposed le
 
 **Fix.** The fence also names a tip. If the mainline has not fast-forwarded, a fence with the log's position but another tip than the log's is a rollback.
 `RemoteRollbackTest` has the case, and seeds 1 to 400 pass.
+
+**A regression of that fix.** The claim of a new epoch keeps the fence's position and names the remote's tip. After a force-push and a restore of the cluster it therefore looked the same,
+and the queue reported a rollback, whose `--push` would have restored the removed commits. A second reader found it. The rule now applies only once the epoch's claim is recorded;
+`RemoteRollbackTest.restoredQueueFollowsForcePushThatPrecededItsClaim` has the case.

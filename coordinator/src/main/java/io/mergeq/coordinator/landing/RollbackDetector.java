@@ -51,8 +51,7 @@ record RollbackDetector(LandingQueue queue, LandingRepository repository) {
         boolean isRolledBack = newBranch != null
                 || (rollback != null
                         && (!isFastForward || rollback.remoteCommit().equals(tip)))
-                || (!isFastForward && contradictsLog(fence, state.position(), oldCommit))
-                || (fence.position() < state.fencePosition() && hasUndoneMove(fence, oldCommit, tip, isFastForward));
+                || isFenceBehindLog(state, fence, oldCommit, tip, isFastForward);
         if (!isRolledBack && isFastForward && rollback == null) {
             return Result.CURRENT;
         }
@@ -79,11 +78,6 @@ record RollbackDetector(LandingQueue queue, LandingRepository repository) {
         return Result.CURRENT;
     }
 
-    /** After a rollback, a deposed leader can abandon an intent that has landed. Its fence has the log's position, but an earlier tip. */
-    private static boolean contradictsLog(Fence fence, long position, String recordedTip) {
-        return position > 0 && fence.position() == position && fence.tip() != null && !recordedTip.equals(fence.tip());
-    }
-
     private static @Nullable String findNewBranch(LandingState state, RemoteRefs refs, Fence fence) {
         return state.fencePosition() > 0
                         && fence.branchRef() != null
@@ -92,9 +86,20 @@ record RollbackDetector(LandingQueue queue, LandingRepository repository) {
                 : null;
     }
 
-    /** Returns whether the mainline has moved back together with {@code fence}. A fence that has moved back alone loses nothing. */
-    private boolean hasUndoneMove(Fence fence, String oldCommit, String tip, boolean isFastForward)
-            throws GitException {
+    /** Returns whether {@code fence} and the mainline both lack a move that the log has. A fence that has moved back alone loses nothing. */
+    private boolean isFenceBehindLog(
+            LandingState state, Fence fence, String oldCommit, String tip, boolean isFastForward) throws GitException {
+        if (fence.position() >= state.fencePosition()) {
+            // After a rollback, a deposed leader can abandon an intent that has landed. Its fence has the log's
+            // position, but
+            // another tip. So has the unrecorded claim of a new epoch after a force-push, which is no rollback.
+            return !isFastForward
+                    && state.fenceEpoch() == state.epoch()
+                    && state.position() > 0
+                    && fence.position() == state.position()
+                    && fence.tip() != null
+                    && !oldCommit.equals(fence.tip());
+        }
         RemoteHistory history = repository.getHistory();
         if (isFastForward) {
             // The remote has regained what a force-push removed.

@@ -259,6 +259,17 @@ class RemoteRollbackTest {
     }
 
     @Test
+    void restoredQueueFollowsForcePushThatPrecededItsClaim() throws IOException {
+        LandingFixture.Backup backup = queue.createBackup();
+        queue.remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", "main~");
+
+        backup.restoreQueue();
+
+        assertThat(getRollback()).isNull();
+        assertThat(queue.getMainline().getCommit()).isEqualTo(queue.remote.resolveRevision("main"));
+    }
+
+    @Test
     void claimOfRestoredQueueDoesNotHideRollback() throws IOException {
         LandingFixture.Backup backup = queue.createBackup();
         replaceRemote(replica);
