@@ -11,7 +11,7 @@ All failures of one target looked alike, so on a deep queue one conflict hid the
 | The other tests of a failed build | They count as passed. Each entry keeps a copy of its earlier evidence for the failed tests | Applying them only inside groups: on a target where every build fails something, no change would ever count as tested |
 | A defect that fails many tests | A build starts at most four groups | One group each: 32 solutions for one cause |
 | Stopping a failed build | `PreemptBuild`. The result is `cancelled`, and the failures stay evidence | A stop that counts as a failure, or a verdict from a running build. A command that ignores a new failing test would then fail a valid change |
-| Second failure | The same test. A refuted build counts if its message is the same too | The same test alone: a bad worker and a missing prerequisite can both fail every test |
+| Second failure | The same test, unless it is quarantined. A refuted build counts if its message is the same too | The same test alone: a bad worker and a missing prerequisite can both fail every test. Counting quarantined tests: one that always fails made two unrelated flakes a repeated failure |
 | Contradicted probes | Their failures count | The first version dropped them, as a restarted planner must. That lost most probes on busy targets |
 
 ## Gains

@@ -90,6 +90,11 @@ final class ChangeFailures {
         });
     }
 
+    /** Returns the names of the tests whose failures the command of {@code build} was told to ignore. */
+    List<String> listQuarantinedTests(Build build) {
+        return queue.getControls().testQuarantines().listTests(build.getId());
+    }
+
     /** Returns the unresolved dependencies that the change shares with the head of {@code build}, and that {@code build} lacks. */
     List<PendingChange> listOmittedDependencies(Build build) {
         return omissionsByBuild.computeIfAbsent(

@@ -136,7 +136,7 @@ final class CountedFailures {
                 .toList();
     }
 
-    /** Returns the failed tests of {@code failure}, one of {@link #unrefuted}, whose targets have no other suspect. */
+    /** Returns the failed tests of {@code failure}, one of {@link #unrefuted}, that its command had to count and whose targets have no other suspect. */
     private Stream<FailedTest> streamUnexplainedTests(BuildFailure failure) {
         List<FailedTest> tests = listNamedTests(failure);
         if (tests.isEmpty()) {
@@ -144,7 +144,9 @@ final class CountedFailures {
         }
         List<PendingChange> mismatches = listMismatches(failure.build());
         boolean mayHaveSuspect = omitted == null && includesSuspect(failure);
+        List<String> quarantinedNames = candidates.listQuarantinedTests(failure.build());
         return tests.stream()
+                .filter(test -> !quarantinedNames.contains(test.name()))
                 .filter(test -> !failure.build().getRecord().isContradictedOn(test.target())
                         && !(mayHaveSuspect && getChange().hasDependencyOn(test.target()))
                         && mismatches.stream()

@@ -132,6 +132,21 @@ class FailureAssessorTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"first,true", "second,false"})
+    void quarantinedTestThatAlwaysFailsLinksNoFailures(String name, boolean expected) {
+        FailedTest broken = new FailedTest("t", "broken", "expected 1");
+        applyCommand(new Control.QuarantineTest(broken.name(), Long.MAX_VALUE, "", "admin"));
+        lengthenQueue("t");
+        applyCommand(new Command.CancelChange(new ChangeId("dependency"), "author", true));
+        failTest(fundBuild(BuildKind.SPECULATIVE), broken, new FailedTest("t", "first", ""));
+        finishBuilds(BuildResult.PASSED, fundCheck());
+
+        failTest(fundBuild(BuildKind.SPECULATIVE), broken, new FailedTest("t", name, ""));
+
+        assertThat(isConfirmed()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
     @CsvSource({"t,2", "unrelated,3", ",6"})
     void testWithoutAHistoryNeedsMoreFailuresIfFewerChangesWait(String laterTarget, int expectedCount) {
         if (laterTarget != null) {
