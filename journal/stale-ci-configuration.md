@@ -14,3 +14,5 @@ A leader compares with the latest record of all queues of the repository, since 
 On several machines, `connect` only edits directories that the operator copies later, so changes landed without an added check until then. It now records added checks first, and the old leader is stale at once.
 If the cluster does not answer, it refuses, except for stopped coordinators with loopback addresses, which can only start from the edited directories. A warning instead of the refusal would leave a running cluster behind a broken link landing without the check.
 `JobFileTest` covers the comparison, and `TeamCiOperationsIT` the commands.
+
+The first version addressed the record to the queue of a branch, and skipped it if the repository had only patterns without a match. A pattern's queue now takes it, and its later branches read it from there.

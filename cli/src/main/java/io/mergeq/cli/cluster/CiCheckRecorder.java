@@ -31,7 +31,6 @@ record CiCheckRecorder(SelectedRepository selected) {
         RequiredCiChecks checks = new RequiredCiChecks(
                 updated.reviseChecks(stored, Instant.now().getEpochSecond()).ciRevision(), updated.listCiChecks());
         queues.orElse(List.of()).stream()
-                .filter(queue -> !queue.hasPattern())
                 .findFirst()
                 .ifPresent(
                         queue -> selected.createClient().forQueue(queue.name()).recordCiChecks(checks));

@@ -21,7 +21,7 @@ record CiCheckRoutes(QueueService service, QueueAccess access) {
 
     /** Revisions only rise, so a delayed or repeated request undoes no later one. */
     private RequiredCiChecks recordChecks(ApiCall call) {
-        QueueService queue = access.openBranchQueue(call, Level.ADMINISTER).service();
+        QueueService queue = access.openQueue(call, Level.ADMINISTER).service();
         RequiredCiChecks request = call.readBody(RequiredCiChecks.class);
         CiChecks checks = new CiChecks(
                 request.revision(), ImmutableSortedSet.copyOf(request.checks()).asList());

@@ -17,6 +17,7 @@ import io.mergeq.api.QueueDetail;
 import io.mergeq.api.QueueNames;
 import io.mergeq.api.QueueOptions;
 import io.mergeq.api.QueueSummary;
+import io.mergeq.api.RequiredCiChecks;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.UpdateQueueRequest;
 import io.mergeq.api.client.QueueClient;
@@ -248,6 +249,16 @@ class QueueRoutesTest {
         assertThat(all.getEvents(cursor, 10, Duration.ZERO).events())
                 .extracting(LogEntry::queue)
                 .containsExactly("default", "tools");
+    }
+
+    @Test
+    void patternWithoutBranchesRecordsChecksForItsRepository() {
+        admin.getQueues().addQueue(createAddition("release", "release/*", "{}"));
+
+        admin.forQueue("release").recordCiChecks(new RequiredCiChecks(5, List.of("linux")));
+
+        assertThatThrownBy(() -> tools.recordCiChecks(new RequiredCiChecks(4, List.of("macos"))))
+                .hasMessageContaining("[linux] at ci_revision 5");
     }
 
     private List<String> listPausedQueues() {

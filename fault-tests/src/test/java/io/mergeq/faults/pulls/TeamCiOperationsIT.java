@@ -1,10 +1,12 @@
 package io.mergeq.faults.pulls;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.mergeq.api.CiRunList;
 import io.mergeq.api.HealthProblem;
+import io.mergeq.api.RequiredCiChecks;
 import io.mergeq.cli.testing.InstalledPrograms;
 import io.mergeq.config.LoopbackPorts;
 import java.io.IOException;
@@ -165,6 +167,28 @@ class TeamCiOperationsIT {
         enterQueue("change", "main");
         deployment.waitUntil(
                 "the remote error", () -> runClientCommand("status").contains("has recorded [ci/linux]"));
+    }
+
+    @Test
+    void addedCheckIsRecordedForARepositoryWhosePatternMatchesNoBranch() throws IOException {
+        GiteaServer tools = deployment.createRepository("tools").queryHost(GiteaServer.class::cast);
+        tools.setPermission(ACCOUNT, "write");
+        List<String> connect = List.of(
+                "connect",
+                "--repository=" + tools.getCloneUrl(),
+                "--ci-account=" + ACCOUNT,
+                Iterables.getLast(tools.getConnectArguments()));
+        deployment.runMergeq(connect);
+        runClientCommand("queue", "add", "releases", "--repository=" + tools.getCloneUrl(), "--branch=release-*");
+        runClientCommand("queue", "remove", "tools");
+
+        deployment.runMergeq(Iterables.concat(connect, List.of("--ci-check=ci/linux")));
+
+        assertThatThrownBy(() -> deployment
+                        .getClient()
+                        .forQueue("releases")
+                        .recordCiChecks(new RequiredCiChecks(0, List.of("ci/other"))))
+                .hasMessageContaining("has recorded the checks [ci/linux]");
     }
 
     private TestPullRequest enterQueue(String name, String baseBranch) {
