@@ -139,6 +139,19 @@ class TeamCiRunTest {
     }
 
     @Test
+    void onlyARecordedPushIsConfirmedAndALateConfirmationHasNoEffect() {
+        applyCommand(new Command.AdoptCiBranches(List.of()));
+        applyCommand(recordBranch(fundRun(BuildKind.SPECULATIVE), 1));
+        assertThat(findRejection(new Command.ConfirmCiPush(2))).isNotNull();
+        applyCommand(recordBranch(fundRun(BuildKind.HEDGE), 2));
+
+        applyCommand(new Command.ConfirmCiPush(2));
+        applyCommand(new Command.ConfirmCiPush(1));
+
+        assertThat(machine.getView().getLedger().getCi().confirmedPushNumber()).isEqualTo(2);
+    }
+
+    @Test
     void formerLeaderCannotReleaseARunThatWasPushedSince() {
         applyCommand(new Command.AdoptCiBranches(List.of()));
         BuildId run = fundRun(BuildKind.SPECULATIVE);

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A push is first recorded in the queue with the next number, and then moves the fence to that number. After any error, and in a new
  * term, the fence is claimed again. It then shows whether the last recorded push took effect, even if somebody has deleted its branches. The
- * runs of a push that did not are released before the next is recorded, and their jobs get new runs.
+ * runs of a push that did not are released before the next is recorded, and their jobs get new runs. A push that did is confirmed in the
+ * queue, because a restore of the remote moves the fence back.
  */
 final class BranchPusher implements CiStep {
     private static final long GATE_POLL_INTERVAL_MS = 100;
@@ -50,9 +51,6 @@ final class BranchPusher implements CiStep {
 
     /** Null until the claim, and after an error. */
     private @Nullable BuildFence fence;
-
-    /** The last value that the remote has acknowledged. After a restore of the remote, a claim can have a lower number. */
-    private @Nullable BuildFence acknowledgedFence;
 
     /** The error of the last push, if that had only one branch. */
     private @Nullable Refusal refusal;
@@ -158,10 +156,7 @@ final class BranchPusher implements CiStep {
         if (claimedState.epoch() == state.epoch()
                 && (claimedState.ledger().adoption() == CiLedger.Adoption.DONE
                         || queue.executeCommands(List.of(new Command.AdoptCiBranches(branches))))) {
-            fence = acknowledgedFence != null && acknowledgedFence.owner().equals(claim.owner())
-                    ? claim.withPushNumber(Math.max(claim.pushNumber(), acknowledgedFence.pushNumber()))
-                    : claim;
-            acknowledgedFence = fence;
+            fence = claim;
             recordListener.run();
         }
         return 0;
@@ -170,6 +165,11 @@ final class BranchPusher implements CiStep {
     private long updateBranches(CiQueueState state, BuildFence claim, long nowMs) throws GitException {
         if (claim.owner().epoch() != state.epoch()) {
             fence = null;
+            return 0;
+        }
+        long confirmedNumber = Math.min(claim.pushNumber(), state.ledger().pushCount());
+        if (confirmedNumber > state.ledger().confirmedPushNumber()) {
+            queue.executeCommands(List.of(new Command.ConfirmCiPush(confirmedNumber)));
             return 0;
         }
         List<Command> releases = listReleases(state, claim);
@@ -259,7 +259,6 @@ final class BranchPusher implements CiStep {
         hadDeletions = !deletedIds.isEmpty();
         try {
             fence = remote.updateBranches(claim, commits, deletedIds);
-            acknowledgedFence = fence;
         } catch (GitException e) {
             String error = String.valueOf(e.getMessage());
             if (!deletedIds.isEmpty()) {

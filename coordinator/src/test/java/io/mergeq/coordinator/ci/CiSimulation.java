@@ -231,7 +231,7 @@ final class CiSimulation {
         submissions.values().forEach(cluster::applyCommand);
     }
 
-    private void startTerm() {
+    void startTerm() {
         long ownTerm = ++term;
         CiQueue queue = new CiQueue() {
             @Override

@@ -2,6 +2,7 @@ package io.mergeq.coordinator.ci;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.codehost.ci.CheckState;
 import io.mergeq.core.model.BuildId;
@@ -22,6 +23,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CiSimulationTest {
     private static final int SEED_COUNT = 100;
@@ -108,18 +110,19 @@ class CiSimulationTest {
     }
 
     @Test
-    void newLeaderDoubtsOnlyTheLastPushAfterARestoreOfTheGitServer() {
+    void claimKeepsTheConfirmedPushesAfterARestoreOfTheGitServer() {
         FenceOwner owner = new FenceOwner("lineage", 0);
         Optional<BuildFence> restored = Optional.of(new BuildFence(owner, 1, 2, "commit"));
 
         assertThat(BuildFence.createClaim(
-                        restored, "commit", owner, 2, new CiLedger(CiLedger.Adoption.DONE, 7, CiChecks.NONE)))
+                        restored, "commit", owner, 2, new CiLedger(CiLedger.Adoption.DONE, 7, 6, CiChecks.NONE)))
                 .map(BuildFence::pushNumber)
                 .hasValue(6L);
     }
 
-    @Test
-    void runsKeepTheirSlotsAfterARestoreOfTheGitServer() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runsKeepTheirSlotsAfterARestoreOfTheGitServer(boolean replacesLeader) {
         CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.CONFIRMING, Duration.ZERO);
         simulation.submitChange(new ChangeId("landed"), false);
         simulation.checkVerdicts();
@@ -131,6 +134,9 @@ class CiSimulationTest {
         Set<BuildId> pushedIds = Set.copyOf(simulation.branches.getBranchIds());
 
         restore.run();
+        if (replacesLeader) {
+            simulation.startTerm();
+        }
         simulation.submitChange(new ChangeId("second"), false);
         simulation.runFor(Duration.ofSeconds(20));
 
@@ -138,6 +144,22 @@ class CiSimulationTest {
         assertThat(simulation.cluster.getView().getLedger().listCiRuns())
                 .map(run -> run.getRecord().spec().id())
                 .containsAll(pushedIds);
+    }
+
+    /** An open bug: see journal/bugs/restored-code-host.md. */
+    @Test
+    void runsOfAnUnacknowledgedPushKeepTheirSlotsAfterARestoreOfTheGitServer() {
+        CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.CONFIRMING, Duration.ZERO);
+        simulation.submitChange(new ChangeId("landed"), false);
+        simulation.checkVerdicts();
+        simulation.runFor(Duration.ofMinutes(1));
+        simulation.branches.lostReplyAction = simulation.branches.createBackup();
+        simulation.ci.startOutage(Duration.ofMinutes(1).toMillis());
+        simulation.submitChange(new ChangeId("first"), false);
+
+        assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(20)))
+                .as("expected to fail")
+                .hasMessageContaining("P3: the runs on the CI without a slot");
     }
 
     @Test

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The branches and the fence on a remote. A push can be refused, lose its reply, or take effect long after its error. */
 final class SimulatedBranches {
@@ -41,6 +42,10 @@ final class SimulatedBranches {
     boolean refusesDefects;
 
     boolean refusesDeletions;
+
+    /** Runs after a push of branches has taken effect, whose reply is then lost. */
+    @Nullable
+    Runnable lostReplyAction;
 
     SimulatedBranches(CiEnvironment environment, SimulatedCi ci, Predicate<BuildRequest> isDefective) {
         this.environment = environment;
@@ -127,7 +132,10 @@ final class SimulatedBranches {
                 } else if (!applyPush(expected, successor, createdCommits, deletedIds)) {
                     throw new GitException("stale info");
                 }
-                if (!createdCommits.isEmpty() && environment.injectFault(15)) {
+                if (!createdCommits.isEmpty() && lostReplyAction != null) {
+                    lostReplyAction.run();
+                    throw new GitException("the server has failed");
+                } else if (!createdCommits.isEmpty() && environment.injectFault(15)) {
                     throw new GitException("the reply was lost");
                 }
                 environment.delayCaller();

@@ -341,6 +341,14 @@ public sealed interface Command {
         }
     }
 
+    /** Records that the push with {@code pushNumber} has taken effect. Its runs then keep their slots even if the remote loses that push. */
+    record ConfirmCiPush(long pushNumber) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
     /** Records the page and the checks of {@code run} on the team's CI. Its timeout starts again if {@code attemptCount} has risen. */
     record RecordCiStart(BuildId run, @Nullable String url, int attemptCount, List<String> checkStates)
             implements Command {

@@ -46,6 +46,8 @@ public interface CommandVisitor<X extends Exception> {
 
     void visit(Command.RecordCiBranches command) throws X;
 
+    void visit(Command.ConfirmCiPush command) throws X;
+
     void visit(Command.AdoptCiBranches command) throws X;
 
     void visit(Command.RecordCiStart command) throws X;

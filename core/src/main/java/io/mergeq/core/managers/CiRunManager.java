@@ -66,7 +66,16 @@ final class CiRunManager {
         for (CiBranch branch : command.branches()) {
             requireRun(branch.id()).recordCiBranch(branch);
         }
-        ledger.setCi(new CiLedger(ci.adoption(), pushNumber, ci.checks()));
+        ledger.setCi(ci.withPushes(pushNumber, ci.confirmedPushNumber()));
+    }
+
+    void confirmPush(long pushNumber) throws CommandRejectedException {
+        CiLedger ci = ledger.getCi();
+        if (pushNumber > ci.pushCount()) {
+            throw new CommandRejectedException(
+                    INVALID_ARGUMENT, "pushNumber must be at most " + ci.pushCount() + ", got " + pushNumber);
+        }
+        ledger.setCi(ci.withPushes(ci.pushCount(), Math.max(ci.confirmedPushNumber(), pushNumber)));
     }
 
     void adoptBranches(Command.AdoptCiBranches command) throws CommandRejectedException {

@@ -51,6 +51,11 @@ public final class CommandDispatcher implements CommandVisitor<CommandRejectedEx
     }
 
     @Override
+    public void visit(Command.ConfirmCiPush command) throws CommandRejectedException {
+        new CiRunManager(queue).confirmPush(command.pushNumber());
+    }
+
+    @Override
     public void visit(Command.AdoptCiBranches command) throws CommandRejectedException {
         new CiRunManager(queue).adoptBranches(command);
     }

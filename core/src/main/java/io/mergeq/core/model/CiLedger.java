@@ -4,10 +4,11 @@ package io.mergeq.core.model;
  * What one queue knows about its branches on the team's CI.
  *
  * @param pushCount the {@link CiBranch#pushNumber} of the latest recorded branches
+ * @param confirmedPushNumber the number of the latest push that is known to have taken effect
  * @param checks the configured checks that a leader last recorded
  */
-public record CiLedger(Adoption adoption, long pushCount, CiChecks checks) {
-    public static final CiLedger INITIAL = new CiLedger(Adoption.PENDING, 0, CiChecks.NONE);
+public record CiLedger(Adoption adoption, long pushCount, long confirmedPushNumber, CiChecks checks) {
+    public static final CiLedger INITIAL = new CiLedger(Adoption.PENDING, 0, 0, CiChecks.NONE);
 
     /** Whether the branches that existed before this epoch have been charged. No branch is recorded until then. */
     public enum Adoption {
@@ -19,10 +20,14 @@ public record CiLedger(Adoption adoption, long pushCount, CiChecks checks) {
     }
 
     public CiLedger withAdoption(Adoption newAdoption) {
-        return new CiLedger(newAdoption, pushCount, checks);
+        return new CiLedger(newAdoption, pushCount, confirmedPushNumber, checks);
     }
 
     public CiLedger withChecks(CiChecks newChecks) {
-        return new CiLedger(adoption, pushCount, newChecks);
+        return new CiLedger(adoption, pushCount, confirmedPushNumber, newChecks);
+    }
+
+    public CiLedger withPushes(long newPushCount, long newConfirmedPushNumber) {
+        return new CiLedger(adoption, newPushCount, newConfirmedPushNumber, checks);
     }
 }

@@ -56,8 +56,8 @@ public record BuildFence(FenceOwner owner, long term, long pushNumber, String co
         }
         // Before the adoption, the fence can be that of a removed queue with the same branch.
         long pushNumber = replaced.filter(fence -> fence.owner.equals(owner) && ci.adoption() == CiLedger.Adoption.DONE)
-                // A restore of the remote moves the fence back. No push is recorded while an earlier one is in doubt.
-                .map(fence -> Math.max(fence.pushNumber, ci.pushCount() - 1))
+                // A restore of the remote moves the fence back.
+                .map(fence -> Math.max(fence.pushNumber, ci.confirmedPushNumber()))
                 .orElse(ci.pushCount());
         return Optional.of(new BuildFence(owner, term, pushNumber, commit));
     }
