@@ -150,6 +150,19 @@ tests:
             exp_annotations:
               summary: Runs on the team's CI do not start or end. See 'mergeq status' and 'mergeq ci runs'.
 
+  - name: notifications_failing
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_problem{job="mergeq-failing", instance="a", kind="notifications_failing"}', values: 1+0x40 }
+      - { series: 'mergeq_problem{job="mergeq-recovered", instance="a", kind="notifications_failing"}', values: 1 1 0+0x38 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MergeqNotificationsFailing
+        exp_alerts:
+          - exp_labels: { job: mergeq-failing, severity: warning }
+            exp_annotations:
+              summary: A receiver gets no notifications. See 'mergeq status'.
+
   - name: worker_token_revoked
     interval: 1m
     input_series:

@@ -103,6 +103,14 @@ groups:
         annotations:
           summary: Runs on the team's CI do not start or end. See 'mergeq status' and 'mergeq ci runs'.
 
+      - alert: MergeqNotificationsFailing
+        expr: max by (job) (mergeq_problem{kind="notifications_failing"}) == 1
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: A receiver gets no notifications. See 'mergeq status'.
+
       - alert: MergeqWorkerTokenRevoked
         expr: max by (job) (mergeq_problem{kind="worker_token_revoked"}) == 1
         for: 2m

@@ -21,5 +21,8 @@ public final class ApiLimits {
     /** How long one request waits for a branch submission before it ends with {@link ErrorCode#IN_PROGRESS}. */
     public static final int BRANCH_SUBMISSION_WAIT_MS = 2_000;
 
+    /** How long a receiver may take to answer a notification. */
+    public static final long NOTIFICATION_TIMEOUT_MS = 10_000;
+
     private ApiLimits() {}
 }

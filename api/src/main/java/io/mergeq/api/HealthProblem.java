@@ -24,6 +24,7 @@ public record HealthProblem(
         COMMIT_MISSING,
         WORKER_CANNOT_FETCH,
         WORKER_DISK_FULL,
-        CI_RUN_STUCK
+        CI_RUN_STUCK,
+        NOTIFICATIONS_FAILING
     }
 }

@@ -55,6 +55,7 @@ final class CommandRegistry {
         CLASS_NAMES.put("workers", "client.WorkersCommand");
         CLASS_NAMES.put("controls", "client.ControlsCommand");
         CLASS_NAMES.put("events", "client.EventsCommand");
+        CLASS_NAMES.put("notifications", "client.NotificationsCommand");
 
         // Simulation
         CLASS_NAMES.put("simulate", "simulation.SimulateCommand");

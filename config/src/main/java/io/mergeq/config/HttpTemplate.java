@@ -1,6 +1,7 @@
 package io.mergeq.config;
 
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,7 +56,13 @@ public record HttpTemplate(
     }
 
     static URI parseUrl(String text) {
-        URI url = URI.create(text);
+        URI url;
+        try {
+            url = new URI(text);
+        } catch (URISyntaxException e) {
+            // The exception's message would repeat the URL, which may hold credentials.
+            throw new IllegalArgumentException("must be a valid URL: " + e.getReason() + " at index " + e.getIndex());
+        }
         if (url.getHost() == null || !text.matches(HostPort.isLoopback(url.getHost()) ? "https?:.*" : "https:.*")) {
             throw new IllegalArgumentException("must be an https URL, or an http URL with a loopback host");
         }

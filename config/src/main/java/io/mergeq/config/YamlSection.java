@@ -179,6 +179,11 @@ public final class YamlSection {
                 .toList();
     }
 
+    /** Returns a list field whose absence has another meaning than an empty list, which is an error. */
+    <T> Optional<List<T>> findNonEmptyList(String key, Function<String, T> parser) {
+        return findNode(key).map(unused -> requireList(key, parser));
+    }
+
     /** Returns a list field, which is empty if the field is absent or has no value. */
     public <T> List<T> findList(String key, Function<String, T> parser) {
         Node value = findNode(key).orElse(null);

@@ -6,6 +6,7 @@ import io.mergeq.codehost.CodeHosts;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.LauncherConfig;
+import io.mergeq.config.NotificationsFile;
 import io.mergeq.config.RepositoryCatalog;
 import io.mergeq.config.RevocationsMarker;
 import io.mergeq.coordinator.auth.LoggedRevocations;
@@ -24,6 +25,7 @@ import io.mergeq.coordinator.jobs.JobScheduler;
 import io.mergeq.coordinator.landing.StaleStateCheck;
 import io.mergeq.coordinator.logs.BuildLogReader;
 import io.mergeq.coordinator.logs.ClusterLogStore;
+import io.mergeq.coordinator.notifications.Notifier;
 import io.mergeq.coordinator.queues.NodeContext;
 import io.mergeq.coordinator.queues.NodeDirectories;
 import io.mergeq.coordinator.queues.QueueDirectory;
@@ -74,7 +76,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 config.repository().map(repository -> new RepositoryCatalog(repository, configFile));
         CoordinatorNode node = new CoordinatorNode();
         try {
-            node.openResources(config, launcher, catalog, new StartMarkers(config, configFile));
+            node.openResources(
+                    config, launcher, catalog, new NotificationsFile(configFile), new StartMarkers(config, configFile));
             return node;
         } catch (IOException | RuntimeException e) {
             node.close();
@@ -107,6 +110,7 @@ public final class CoordinatorNode implements AutoCloseable {
             CoordinatorConfig config,
             Optional<LauncherConfig> launcher,
             Optional<RepositoryCatalog> catalog,
+            NotificationsFile receivers,
             StartMarkers markers)
             throws IOException {
         ControlSettings settings = NodeOptions.createControlSettings(config);
@@ -199,6 +203,8 @@ public final class CoordinatorNode implements AutoCloseable {
             gate = supervisor.getLaunchGate();
         }
         addCloseAction(JobScheduler.start(config, launcher, controller.getQueueService(), health, gate)::close);
+        Notifier notifier = Notifier.start(config, receivers, controller.getQueueService(), health);
+        addCloseAction(notifier::close);
         addCloseAction(HttpServer.start(
                 config,
                 controller.getQueueService(),
@@ -207,7 +213,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 logs,
                 revocations,
                 health,
-                queues)::close);
+                queues,
+                notifier)::close);
     }
 
     private QueueSupervisor startQueues(

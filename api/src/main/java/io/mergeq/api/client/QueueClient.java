@@ -95,6 +95,10 @@ public final class QueueClient {
         return new MembershipClient(transport);
     }
 
+    public NotificationClient getNotifications() {
+        return new NotificationClient(transport);
+    }
+
     public ControlClient getControls() {
         return new ControlClient(this, transport);
     }

@@ -34,6 +34,8 @@ import io.mergeq.api.QueueDetail;
 import io.mergeq.api.QueueList;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueSummary;
+import io.mergeq.api.ReceiverList;
+import io.mergeq.api.ReceiverTestResult;
 import io.mergeq.api.RecoveryReport;
 import io.mergeq.api.RecoveryRequest;
 import io.mergeq.api.RequiredCiChecks;
@@ -311,6 +313,23 @@ final class Operations {
                     QUEUES,
                     createQuery("cursor", long.class, "The next_cursor of the previous page"),
                     LIMIT),
+            createGet(
+                    "/v1/receivers",
+                    "listReceivers",
+                    "List the receivers of notifications (administrators only)",
+                    ReceiverList.class),
+            createPost(
+                    "/v1/receivers/{name}/test",
+                    "testReceiver",
+                    "Send a test notification (administrators only)",
+                    null,
+                    ReceiverTestResult.class),
+            createPost(
+                    "/v1/receivers/{name}/discard",
+                    "discardNotifications",
+                    "Discard a receiver's undelivered notifications (administrators only)",
+                    null,
+                    ReceiverList.class),
             createGet("/v1/backup", "getBackup", "Download a backup (administrators only)", String.class)
                     .withMediaType("application/zip"),
             createGet("/healthz", "getHealth", "Read this coordinator's status", NodeStatus.class),

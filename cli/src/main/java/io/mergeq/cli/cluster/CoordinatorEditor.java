@@ -15,6 +15,7 @@ import io.mergeq.config.DirectoryMarker;
 import io.mergeq.config.HostPort;
 import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.LoopbackPorts;
+import io.mergeq.config.NotificationsFile;
 import io.mergeq.config.Peer;
 import io.mergeq.config.PrivateFiles;
 import io.mergeq.config.RepositoryCatalog;
@@ -201,8 +202,10 @@ final class CoordinatorEditor {
                 "^[^#\\n]*(\\./%1$s\\b|[\\s\"'\\[,]%1$s/)"
                         .formatted(Pattern.quote(String.valueOf(entry.getFileName()))),
                 Pattern.MULTILINE);
-        for (Path file :
-                List.of(NodeRole.COORDINATOR.getConfigFile(directory), directory.resolve(LauncherConfig.FILE_NAME))) {
+        for (Path file : List.of(
+                NodeRole.COORDINATOR.getConfigFile(directory),
+                directory.resolve(LauncherConfig.FILE_NAME),
+                directory.resolve(NotificationsFile.FILE_NAME))) {
             if (Files.exists(file) && reference.matcher(Files.readString(file)).find()) {
                 return false;
             }

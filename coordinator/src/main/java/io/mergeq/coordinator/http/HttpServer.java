@@ -17,6 +17,8 @@ import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.logs.BuildLogReader;
 import io.mergeq.coordinator.logs.BuildTestStore;
 import io.mergeq.coordinator.monitoring.QueueMonitor;
+import io.mergeq.coordinator.notifications.Notifier;
+import io.mergeq.coordinator.notifications.ReceiverAdministration;
 import io.mergeq.coordinator.queues.QueueDirectory;
 import io.mergeq.coordinator.reporting.MainlineCheckTimes;
 import io.mergeq.coordinator.reporting.QueueDescriber;
@@ -34,6 +36,7 @@ import org.eclipse.jetty.server.NetworkConnector;
 public final class HttpServer implements AutoCloseable {
 
     private final ClusterHealth health;
+    private final ReceiverAdministration receivers;
     private final EventWatcher watcher;
     private final QueueMonitor monitor;
     private final EventStreamRoutes eventStreams;
@@ -51,13 +54,16 @@ public final class HttpServer implements AutoCloseable {
             BuildTestStore tests,
             SessionRevocations revocations,
             ClusterHealth health,
-            QueueDirectory queues) {
+            QueueDirectory queues,
+            Notifier notifier) {
         this.health = health;
+        this.receivers = notifier.createAdministration();
         watcher = EventWatcher.start(service);
         reads = new ReadExecutor(service);
         access = new QueueAccess(service, queues);
         monitor = QueueMonitor.start(service, health, Clock.systemUTC());
         monitor.addMetrics(queues.getMetrics());
+        monitor.addMetrics(notifier);
         eventStreams = new EventStreamRoutes(new EventRoutes(service, access, watcher), reads);
         logRoutes = new BuildLogRoutes(logs, reads, access);
         testRoutes = new BuildTestRoutes(service, access, tests);
@@ -77,8 +83,10 @@ public final class HttpServer implements AutoCloseable {
             BuildTestStore tests,
             SessionRevocations revocations,
             ClusterHealth health,
-            QueueDirectory queues) {
-        HttpServer server = new HttpServer(config, service, members, logs, tests, revocations, health, queues);
+            QueueDirectory queues,
+            Notifier notifier) {
+        HttpServer server =
+                new HttpServer(config, service, members, logs, tests, revocations, health, queues, notifier);
         try {
             server.javalin.start();
         } catch (RuntimeException e) {
@@ -189,6 +197,7 @@ public final class HttpServer implements AutoCloseable {
         eventStreams.registerRoutes(router);
         new CoordinatorRoutes(peers).registerRoutes(router);
         new MembershipRoutes(members, peers).registerRoutes(router);
+        new ReceiverRoutes(service, receivers).registerRoutes(router);
         new BackupRoutes(new BackupWriter(service, config), access).registerRoutes(router);
         router.addGet("/v1/user", call -> new UserDetail(call.getUserName(), call.isAdministrator()));
     }

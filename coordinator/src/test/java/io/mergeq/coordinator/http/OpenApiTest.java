@@ -9,6 +9,7 @@ import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import io.mergeq.api.ApiJson;
 import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.NotificationsFile;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.BuildKind;
@@ -22,6 +23,7 @@ import java.io.InputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -54,7 +56,12 @@ class OpenApiTest {
 
     @BeforeEach
     void readDocument(@TempDir Path directory) throws IOException {
-        server = new ServerFixture(ClusterDefinition.createOnFreePorts(1, 10), directory);
+        ClusterDefinition cluster = ClusterDefinition.createOnFreePorts(1, 10);
+        Files.writeString(
+                directory.resolve(NotificationsFile.FILE_NAME),
+                "{format: mergeq-notifications/1, receivers: [{name: chat, url: '%s/unknown'}]}"
+                        .formatted(cluster.createClientConfig().urls().get(0)));
+        server = new ServerFixture(cluster, directory);
         document =
                 ApiJson.MAPPER.readTree(server.sendAnonymousGet("/openapi.json").body());
         // Clients must tolerate new fields, but this server must send none that it does not describe.
@@ -135,6 +142,15 @@ class OpenApiTest {
         checkExchange("POST /v1/coordinators", "{'name':'d','replaces':'absent'}", 409);
         checkExchange("POST /v1/coordinators", "{'name':'d'}", 200);
         checkExchange("GET /v1/coordinators", "", 200);
+        checkExchange("GET /v1/receivers", "", 200);
+        checkExchange("POST /v1/receivers/chat/test", "", 200);
+        checkExchange("POST /v1/receivers/chat/discard", "", 200);
+        checkExchange("POST /v1/receivers/unknown/test", "", 404);
+        assertThat(server.sendGet("/v1/receivers").statusCode()).isEqualTo(403);
+        for (String action : List.of("test", "discard")) {
+            assertThat(server.sendPost("/v1/receivers/chat/" + action, "").statusCode())
+                    .isEqualTo(403);
+        }
         checkExchange("POST /v1/recovery", "{'lost':['d']}", 200);
         checkExchange("POST /v1/coordinators/d/remove", "", 200);
         assertThat(server.sendPost("/v1/recovery", "{'lost':['d']}").statusCode())

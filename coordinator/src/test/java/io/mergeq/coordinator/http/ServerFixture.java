@@ -17,12 +17,14 @@ import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Credentials;
 import io.mergeq.config.Limits;
+import io.mergeq.config.NotificationsFile;
 import io.mergeq.config.Role;
 import io.mergeq.config.Token;
 import io.mergeq.config.User;
 import io.mergeq.coordinator.auth.InMemoryRevocations;
 import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.logs.BuildTestStore;
+import io.mergeq.coordinator.notifications.Notifier;
 import io.mergeq.coordinator.queues.QueueDirectory;
 import io.mergeq.coordinator.queues.QueueServices;
 import io.mergeq.core.command.Command;
@@ -77,6 +79,7 @@ final class ServerFixture implements AutoCloseable {
             "tools-ci",
             Token.generate());
     private final ClientConfig clientConfig;
+    private final Notifier notifier;
     private final HttpServer server;
 
     ServerFixture() {
@@ -87,7 +90,7 @@ final class ServerFixture implements AutoCloseable {
         this(cluster, Path.of("unused"));
     }
 
-    /** Only a backup writes to {@code dataDirectory}. */
+    /** Only a backup writes to {@code dataDirectory}. The receivers of notifications are read from there. */
     ServerFixture(ClusterDefinition cluster, Path dataDirectory) {
         this(cluster, dataDirectory, LIMITS);
     }
@@ -105,6 +108,8 @@ final class ServerFixture implements AutoCloseable {
                 .toList();
         Credentials credentials = Credentials.of(cluster.peerToken(), users);
         service.applyCommand(new Command.InitializeQueue(cluster.budget()));
+        notifier = Notifier.start(
+                base, new NotificationsFile(Optional.of(dataDirectory.resolve("coordinator.yaml"))), service, health);
         server = HttpServer.start(
                 new CoordinatorConfig(
                         base.clusterId(),
@@ -126,7 +131,8 @@ final class ServerFixture implements AutoCloseable {
                 new InMemoryTestStore(),
                 new InMemoryRevocations(),
                 health,
-                new UncheckedQueues());
+                new UncheckedQueues(),
+                notifier);
         clientConfig = cluster.createClientConfig();
         client = createClient("alice");
     }
@@ -194,6 +200,7 @@ final class ServerFixture implements AutoCloseable {
     @Override
     public void close() {
         server.close();
+        notifier.close();
     }
 
     private static final class InMemoryTestStore implements BuildTestStore {

@@ -71,6 +71,30 @@ class MainlineAttributionTest {
     }
 
     @Test
+    void onlyTheCheckThatEndsABreakageReportsARecovery() {
+        VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 2, 8);
+        farm.pushDirectly();
+        farm.setModel(run -> run.targets().contains("x") ? createFailure("x") : PASS);
+        farm.pushDirectly("x");
+        farm.runMinutes(60);
+        farm.pushDirectly("y");
+        farm.runMinutes(60);
+
+        assertThat(farm.queue.getMainline().getBreakage()).isNotNull();
+        assertThat(farm.listEvents(LogEvent.MainlineVerified.class))
+                .isNotEmpty()
+                .allMatch(event -> event.recovered() == null);
+
+        farm.setModel(run -> PASS);
+        farm.pushDirectly("x");
+        farm.runMinutes(60);
+
+        assertThat(farm.listEvents(LogEvent.MainlineVerified.class))
+                .filteredOn(event -> event.recovered() != null)
+                .hasSize(1);
+    }
+
+    @Test
     void oneFlakeDoesNotQuarantineAWorker() {
         VirtualFarm farm = new VirtualFarm(Policy.NO_SPECULATION, 1, 1);
         farm.setModel(run -> run.workerName().equals("worker-0") ? VirtualFarm.FAST_FAILURE : PASS);
