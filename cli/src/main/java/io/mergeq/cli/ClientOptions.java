@@ -39,7 +39,8 @@ public final class ClientOptions {
 
     /** Returns the directory of the local cluster: {@code .mergeq} in the checkout, or else in the user's home directory. */
     public static Path getDefaultClusterDirectory() {
-        return Path.of(System.getProperty("mergeq.checkout", System.getProperty("user.home")), ".mergeq");
+        String checkout = System.getProperty("mergeq.checkout");
+        return checkout == null ? Values.parsePath("~/.mergeq", Path.of("")) : Path.of(checkout, ".mergeq");
     }
 
     /** Returns the file that {@code MERGEQ_CONFIG} names, or else that of the local cluster or of a sign-in. */

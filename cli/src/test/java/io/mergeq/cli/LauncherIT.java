@@ -26,6 +26,17 @@ class LauncherIT {
     }
 
     @Test
+    void findsTheLocalClusterInTheDirectoryThatHomeNames(@TempDir Path home) throws IOException {
+        Path config = Files.writeString(
+                Files.createDirectory(home.resolve(".mergeq")).resolve("client.yaml"), "format: unknown\n");
+
+        CommandResult result = CommandProcess.startMergeq(Map.of("HOME", home.toString()), "status")
+                .waitForResult();
+
+        assertThat(result.standardError()).contains(config.toString());
+    }
+
+    @Test
     void probesForShenandoahAgainOnlyAfterTheJvmChanges(@TempDir Path javaHome) throws IOException {
         Path java = Files.createDirectory(javaHome.resolve("bin")).resolve("java");
         String recorder = "#!/bin/sh\necho \"$*\" >>\"$JAVA_HOME/calls\"\n";
