@@ -76,9 +76,8 @@
     </dependency>
     <dependency>
       <groupId>io.mergeq</groupId>
-      <artifactId>mergeq-worker</artifactId>
+      <artifactId>mergeq-simulator</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.google.guava</groupId>

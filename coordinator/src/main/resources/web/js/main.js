@@ -13,6 +13,7 @@ import { createClusterView } from "./views/cluster.js";
 import { createQueueView } from "./views/queue.js";
 import { createQueueListView, renderQueueSelector } from "./views/queues.js";
 import { createSignInForm, redeemSignInCode, takeSavedRoute } from "./views/sign-in.js";
+import { createStatisticsView } from "./views/statistics.js";
 
 const POLL_INTERVAL_MS = 2000;
 const MIN_POLL_DELAY_MS = 500;
@@ -38,6 +39,9 @@ function createView() {
   if (getRoutePath() === "#/queues") {
     return createQueueListView();
   }
+  if (getRoutePath() === "#/statistics") {
+    return createStatisticsView(user);
+  }
   return getRoutePath() === "#/cluster" ? createClusterView(user) : createQueueView();
 }
 
@@ -53,7 +57,7 @@ async function renderQueueNavigation(shownView) {
   const names = queues.map(({ name }) => name);
   const hasChoice = names.some((name) => name !== DEFAULT_QUEUE);
   navigation.querySelector("a").hidden = !hasChoice;
-  queueSelector.hidden = !hasChoice || !["#/", "#/cluster"].includes(getRoutePath());
+  queueSelector.hidden = !hasChoice || !["#/", "#/statistics", "#/cluster"].includes(getRoutePath());
   renderQueueSelector(queueSelector, queues);
   if (!queueSelector.hidden && getSelectedQueue() === DEFAULT_QUEUE && !names.includes(DEFAULT_QUEUE)) {
     location.replace(getRoutePath() === "#/" ? "#/queues" : formatRoute(getRoutePath(), names[0]));

@@ -26,24 +26,49 @@ public record QueueStatistics(
         long allTargetsCount,
         List<AllTargetsCause> allTargetsCauses) {
 
-    /** What a landed change waited for. Each instant counts for the first cause that applies. */
+    /** What a landed change waited for. Each instant counts for one cause. */
     public enum WaitCause {
-        /** The build that landed it was running. */
-        LANDING_BUILD,
-        /** That build had passed, but a dependency had no verdict. */
-        DEPENDENCIES,
-        /** A build was running that failed or was lost. */
-        FAILED_BUILDS,
-        /** Another build was running, such as one with a wrong assumption or a confirmation. */
-        OTHER_BUILDS,
-        /** Before its landing build, it had no slot, was held, or waited for its target analysis. */
-        NO_BUILD,
-        /** It waited for the push, or for the end of a pause. */
-        PUSH_OR_PAUSE
+        ADMISSION("Target analysis and admission"),
+        /** A deferred change of low priority waits for a slot too. */
+        NO_BUILD("A slot, with no build running"),
+        /** Only probes and builds on wrong assumptions were running. */
+        OTHER_BUILDS("The right build, while only others ran"),
+        /** Its build had passed, but a dependency had no verdict because of its own time in the two causes above. */
+        DEPENDENCY_SLOTS("A dependency whose right build started late"),
+        /** The rest of the time from the pass to the last verdict of a dependency. */
+        DEPENDENCIES("The verdict of a dependency"),
+        LANDING_BUILD("The build that landed it"),
+        /** The build's assumptions held, so this is mostly a flake. */
+        FAILED_BUILDS("A build that failed or was lost"),
+        /** The time until its builds began again, after a hold or a direct push had invalidated the earlier ones. */
+        INVALIDATED_BUILDS("A hold or a direct push"),
+        PUSH_OR_PAUSE("The push, or the end of a pause");
+
+        private final String description;
+
+        WaitCause(String description) {
+            this.description = description;
+        }
+
+        public String getDescription() {
+            return description;
+        }
+
+        public boolean isBudgetCost() {
+            return this == NO_BUILD || this == OTHER_BUILDS || this == DEPENDENCY_SLOTS;
+        }
     }
 
-    /** The time that a landed change spent on {@code cause}, on average. */
-    public record WaitingTime(WaitCause cause, long meanMs) {}
+    /**
+     * The time that a landed change spent on {@code cause}, on average.
+     *
+     * @param budgetCost whether more slots shorten it. They never remove it, because some failures surprise every planner
+     */
+    public record WaitingTime(WaitCause cause, long meanMs, String description, boolean budgetCost) {
+        public WaitingTime(WaitCause cause, long meanMs) {
+            this(cause, meanMs, cause.description, cause.isBudgetCost());
+        }
+    }
 
     /** The slot time of the final changes that affected {@code target}. A change's time is divided equally among its targets. */
     public record TargetCost(String target, long changeCount, long buildMs) {}

@@ -4,11 +4,12 @@ import { createQueueAlerts } from "../alerts.js";
 import { getJson } from "../api.js";
 import { createBudgetChart } from "../charts/budget.js";
 import { createLatencyChart } from "../charts/latency.js";
-import { createCard, createGroup, createMetric, createNote, createTable, createTargetLink } from "../components.js";
-import { updateChildren } from "../dom.js";
-import { formatCount, formatDuration, formatEnum } from "../format.js";
-import { DEFAULT_QUEUE, getSelectedQueue } from "../routes.js";
+import { createCard, createGroup, createMetric, createTable, createTargetLink } from "../components.js";
+import { createElement, updateChildren } from "../dom.js";
+import { formatCount, formatDuration } from "../format.js";
+import { DEFAULT_QUEUE, formatRoute, getSelectedQueue } from "../routes.js";
 import { createChangeList } from "./change-list.js";
+import { createCostCards, createFlakyCard, createWaitCard } from "./statistics-cards.js";
 import { createTestCards } from "./tests.js";
 
 function createTotals(queue, latency) {
@@ -42,46 +43,15 @@ function createTotals(queue, latency) {
   );
 }
 
-function createTargetCards({ contended_targets, flaky_targets }) {
-  const contendedTable = createTable(contended_targets, (row) => row.target, "No two pending changes share a target.", {
-    Target: (row) => createTargetLink(row.target),
-    Pending: (row) => formatCount(row.pending_count),
-    Dependencies: (row) => formatCount(row.dependency_count),
-  });
-  const flakyTable = createTable(flaky_targets, (row) => row.target, "No recent flake named a target.", {
-    Target: (row) => createTargetLink(row.target),
-    Flakes: (row) => formatCount(row.flake_count),
-    "Landed changes": (row) => formatCount(row.landed_count),
-  });
-  return [
-    createCard("Targets that cause the most dependencies", contendedTable),
-    createCard("Flakiest targets", flakyTable),
-  ];
-}
-
-function createCostCards({ waiting_times, target_costs, all_targets_causes, all_targets_count, outcome_count }) {
-  const waitTable = createTable(waiting_times, (row) => row.cause, "Nothing landed recently.", {
-    Cause: (row) => formatEnum(row.cause),
-    "Mean time": (row) => formatDuration(row.mean_ms),
-  });
-  const costTable = createTable(target_costs, (row) => row.target, "No change is final yet.", {
-    Target: (row) => createTargetLink(row.target),
-    "Slot time": (row) => formatDuration(row.build_ms),
-    Changes: (row) => formatCount(row.change_count),
-  });
-  return [
-    all_targets_count > 0 &&
-      createCard(
-        "Why changes affect all targets",
-        createNote(`${formatCount(all_targets_count)} of the last ${formatCount(outcome_count)} changes did.`),
-        createTable(all_targets_causes, (row) => row.cause, "", {
-          "Path or reason": (row) => row.cause,
-          Changes: (row) => formatCount(row.change_count),
-        }),
-      ),
-    createCard("What landed changes waited for", waitTable),
-    createCard("Targets that cost most", costTable),
-  ];
+function createContentionCard({ contended_targets: targets }) {
+  return createCard(
+    "Targets that cause the most dependencies",
+    createTable(targets, (row) => row.target, "No two pending changes share a target.", {
+      Target: (row) => createTargetLink(row.target),
+      Pending: (row) => formatCount(row.pending_count),
+      Dependencies: (row) => formatCount(row.dependency_count),
+    }),
+  );
 }
 
 export function createQueueView() {
@@ -104,7 +74,14 @@ export function createQueueView() {
         createGroup("split", latencyCard, budgetCard),
         createTestCards(tests),
       );
-      updateChildren(targets, createTargetCards(statistics), createCostCards(statistics));
+      const statisticsUrl = formatRoute("#/statistics", parameters.queue);
+      updateChildren(
+        targets,
+        createContentionCard(statistics),
+        createFlakyCard(statistics),
+        createWaitCard(statistics, createElement("a", { href: statisticsUrl }, "Other periods and budgets")),
+        createCostCards(statistics),
+      );
       changeList.renderData(changePage);
     },
   };

@@ -4,7 +4,7 @@ import { getJson } from "../api.js";
 import { createBadge, createCard, createGroup, createNote, createQueueLink, createTable } from "../components.js";
 import { createElement, updateChildren } from "../dom.js";
 import { formatCount, formatDuration } from "../format.js";
-import { formatRoute, getSelectedQueue } from "../routes.js";
+import { formatRoute, getRouteParameters, getSelectedQueue } from "../routes.js";
 
 const MAX_ROWS = 100;
 
@@ -56,12 +56,16 @@ export function createQueueListView() {
   };
 }
 
-/** Fills `select` with `queues`. Choosing one keeps the cluster view, and otherwise opens the queue's overview. */
+/** Fills `select` with `queues`. Choosing one keeps the view, and the period of the statistics. */
 export function renderQueueSelector(select, queues) {
   const selected = getSelectedQueue();
   const isClusterView = location.hash.startsWith("#/cluster");
   const options = queues.filter((queue) => isClusterView || !hasPattern(queue));
   select.replaceChildren(...options.map(({ name }) => createElement("option", { value: name }, name)));
   select.value = selected;
-  select.onchange = () => (location.hash = formatRoute(isClusterView ? "#/cluster" : "#/", select.value));
+  select.onchange = () => {
+    const path = location.hash.split("?")[0] || "#/";
+    const period = path === "#/statistics" ? [...getRouteParameters()].filter(([name]) => name !== "queue") : [];
+    location.hash = formatRoute(path, select.value, period);
+  };
 }

@@ -14,10 +14,7 @@ import io.mergeq.core.model.BuildRequest;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeOutcome;
 import io.mergeq.core.model.ChangeSpec;
-import io.mergeq.core.model.InMemoryChangeHistory;
 import io.mergeq.core.model.QueueName;
-import io.mergeq.core.model.QueueOverrides;
-import io.mergeq.core.model.QueueSettings;
 import io.mergeq.core.model.SessionId;
 import io.mergeq.core.model.Submission;
 import io.mergeq.core.state.ClusterView;
@@ -41,6 +38,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Runs a workload through the production state machine and a planner in virtual time, on the calling thread. A run is
@@ -57,12 +55,12 @@ public final class Simulator {
 
     private static final double MAX_INCIDENT_WAIT_S = 7 * 86_400;
 
-    private static final int MAX_GROUP_SIZE = 32;
-
     private static final int MAX_ROUNDS_PER_INSTANT = 100_000;
 
     private final Workload workload;
-    private final QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory());
+    private final ClusterSetup setup;
+    private final SimulatedFarm farm;
+    private final QueueStateMachine machine = new QueueStateMachine(new CompactHistory());
     private final ClusterView cluster = machine.getCluster();
     private final VirtualEventLoop loop = new VirtualEventLoop();
     private final VirtualWorker worker = new VirtualWorker(loop, this::computeBuild, this::applyCommand);
@@ -72,7 +70,7 @@ public final class Simulator {
     private final Consumer<Transition> listener;
 
     /** The controls of the current instant, which follow its submissions. */
-    private final List<WorkloadControl> dueControls = new ArrayList<>();
+    private final List<ClusterSetup.QueueControl> dueControls = new ArrayList<>();
 
     private int submittedCount;
     private int finalCount;
@@ -81,10 +79,13 @@ public final class Simulator {
 
     private Simulator(
             Workload workload,
+            ClusterSetup setup,
             Function<QueueView, Planner> createPlanner,
             UnaryOperator<Planner> decorator,
             Consumer<Transition> listener) {
         this.workload = workload;
+        this.setup = setup;
+        this.farm = workload.header().createFarm(setup.mainlineCheckS());
         this.metrics = new MetricsCollector(workload);
         this.planner = decorator.apply(new ClusterPlanner(
                 cluster, view -> ClusterPlanner.createQueuePlanner(view, createPlanner.apply(view), List.of())));
@@ -103,13 +104,23 @@ public final class Simulator {
      */
     public static Metrics runWorkload(
             Workload workload, Function<QueueView, Planner> createPlanner, Consumer<Transition> listener) {
-        return new Simulator(workload, createPlanner, UnaryOperator.identity(), listener).runToCompletion();
+        return runWorkload(workload, ClusterSetup.createDefault(workload), createPlanner, listener);
+    }
+
+    /** Like {@link #runWorkload(Workload, Function, Consumer)}, with the settings and controls of {@code setup}. */
+    public static Metrics runWorkload(
+            Workload workload,
+            ClusterSetup setup,
+            Function<QueueView, Planner> createPlanner,
+            Consumer<Transition> listener) {
+        return new Simulator(workload, setup, createPlanner, UnaryOperator.identity(), listener).runToCompletion();
     }
 
     /** Like {@link #runWorkload}, with {@code decorator} around the planner of all queues. */
     public static Metrics runDecoratedPlanner(
             Workload workload, Function<QueueView, Planner> createPlanner, UnaryOperator<Planner> decorator) {
-        return new Simulator(workload, createPlanner, decorator, transition -> {}).runToCompletion();
+        return new Simulator(workload, ClusterSetup.createDefault(workload), createPlanner, decorator, transition -> {})
+                .runToCompletion();
     }
 
     private Metrics runToCompletion() {
@@ -117,25 +128,18 @@ public final class Simulator {
         long stallTimeoutMs = computeStallTimeoutMs();
         applyCommand(new Command.InitializeQueue(budget));
         openSessions(budget);
-        applyCommand(new Control.SetQueue(
-                QueueName.DEFAULT,
-                QueueSettings.INITIAL
-                        .withMaxGroupSize(MAX_GROUP_SIZE)
-                        .withOverrides(new QueueOverrides(
-                                null, null, null, null, workload.header().passReuse())),
-                PRINCIPAL));
-        for (QueueName name : workload.listQueues()) {
-            if (!name.equals(QueueName.DEFAULT)) {
-                QueueSettings settings = machine.getView()
-                        .getSettings()
-                        .withMainline("", "branch-" + cluster.getQueues().size());
-                applyCommand(new Control.SetQueue(name, settings, PRINCIPAL));
-            }
-        }
+        setup.settingsByQueue().forEach((name, settings) -> {
+            String branch = name.equals(QueueName.DEFAULT)
+                    ? ""
+                    : "branch-" + cluster.getQueues().size();
+            applyCommand(new Control.SetQueue(name, settings.withMainline("", branch), PRINCIPAL));
+        });
         scheduleNextSubmission();
-        workload.header()
-                .controls()
-                .forEach(control -> scheduleTaskAt(control.timeS(), () -> dueControls.add(control)));
+        Stream.concat(
+                        workload.header().controls().stream()
+                                .map(control -> new ClusterSetup.QueueControl(null, control)),
+                        setup.controls().stream())
+                .forEach(due -> scheduleTaskAt(due.control().timeS(), () -> dueControls.add(due)));
         while (submittedCount < workload.changes().size()
                 || hasUndecidedChanges()
                 || cluster.getLedger().countChargedSlots() > 0) {
@@ -171,10 +175,13 @@ public final class Simulator {
         return finalCount < submittedCount;
     }
 
-    /** A control of a change addresses the queue of that change, and any other control every queue. */
-    private void applyControl(WorkloadControl control) {
+    /** A control of a change addresses the queue of that change, and any other control its own queue or else every queue. */
+    private void applyControl(ClusterSetup.QueueControl due) {
+        WorkloadControl control = due.control();
         for (QueueView queue : cluster.getQueues()) {
-            if (control.change() == null || queue.findUndecidedChange(new ChangeId(control.change())) != null) {
+            if (control.change() == null
+                    ? due.queue() == null || due.queue().equals(queue.getName())
+                    : queue.findUndecidedChange(new ChangeId(control.change())) != null) {
                 applyCommand(Command.InQueue.addressCommand(queue.getName(), control.toCommand()));
             }
         }
@@ -202,7 +209,7 @@ public final class Simulator {
 
     private void submitChange(WorkloadChange change) {
         ChangeSpec spec = change.toChangeSpec();
-        SimulationSpec simulation = workload.getSimulation(change);
+        SimulationSpec simulation = workload.getSimulation(change, farm);
         simulations.put(spec.id(), simulation);
         Submission submission = new Submission(
                 spec, SimulationPayloads.toPayload(simulation), PRINCIPAL, String.valueOf(submittedCount++));
@@ -269,8 +276,14 @@ public final class Simulator {
         double incidentsS = workload.header().incidents().stream()
                 .mapToDouble(incident -> incident.endS() - incident.startS())
                 .sum();
-        double checksS = STALL_TIMEOUT_CHECKS * SimulatedFarm.DEFAULT_MAINLINE_CHECK_S;
-        return Math.round((buildsS + checksS + Math.min(incidentsS, MAX_INCIDENT_WAIT_S)) * 1000);
+        double checksS =
+                STALL_TIMEOUT_CHECKS * Math.max(setup.mainlineCheckS(), SimulatedFarm.DEFAULT_MAINLINE_CHECK_S);
+        // No pause of the setup outlasts its last control.
+        double pausesS = setup.controls().stream()
+                .mapToDouble(due -> due.control().timeS())
+                .max()
+                .orElse(0);
+        return Math.round((buildsS + checksS + pausesS + Math.min(incidentsS, MAX_INCIDENT_WAIT_S)) * 1000);
     }
 
     private QueueStalledException createStallException(String cause) {

@@ -1,5 +1,6 @@
 package io.mergeq.api.client;
 
+import com.google.common.base.Joiner;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.BatchSubmitRequest;
@@ -34,6 +35,7 @@ import io.mergeq.api.SubmitResponse;
 import io.mergeq.api.TestStatistics;
 import io.mergeq.api.TestUploadResult;
 import io.mergeq.api.TextChecks;
+import io.mergeq.api.WhatIfReport;
 import io.mergeq.config.ClientConfig;
 import java.io.IOException;
 import java.net.URI;
@@ -220,6 +222,16 @@ public final class QueueClient {
                         .withParameter("since_ms", sinceMs)
                         .withParameter("until_ms", untilMs),
                 QueueStatistics.class);
+    }
+
+    /** Starts a replay of the history at {@code budgets}, or returns its state. Repeat the call until that is final. */
+    public WhatIfReport pollWhatIf(List<Integer> budgets, long sinceMs, long untilMs) {
+        return transport.sendRequest(
+                ApiRequest.createGet("/v1/what-if")
+                        .withParameter("budgets", Joiner.on(',').join(budgets))
+                        .withParameter("since_ms", sinceMs)
+                        .withParameter("until_ms", untilMs),
+                WhatIfReport.class);
     }
 
     public TestStatistics getTestStatistics() {

@@ -50,6 +50,7 @@ import io.mergeq.api.TestStatistics;
 import io.mergeq.api.TestUploadResult;
 import io.mergeq.api.UpdateQueueRequest;
 import io.mergeq.api.UserDetail;
+import io.mergeq.api.WhatIfReport;
 import io.mergeq.api.openapi.Operation.Parameter;
 import java.util.List;
 import java.util.stream.Stream;
@@ -221,6 +222,15 @@ final class Operations {
                     QUEUE,
                     createQuery("since_ms", Long.class, "Cover the changes that became final at or after this time"),
                     createQuery("until_ms", Long.class, "Cover the changes that became final before this time")),
+            createGet(
+                    "/v1/what-if",
+                    "pollWhatIf",
+                    "Replay the history at other budgets. Repeat the request while its state is running",
+                    WhatIfReport.class,
+                    createQuery("budgets", String.class, "Required. The budgets, separated by commas"),
+                    createQuery("since_ms", Long.class, "Cover the changes that became final at or after this time"),
+                    createQuery(
+                            "until_ms", Long.class, "Required. Cover the changes that became final before this time")),
             createGet(
                     "/v1/tests",
                     "getTestStatistics",

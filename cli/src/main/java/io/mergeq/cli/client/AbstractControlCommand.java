@@ -20,6 +20,14 @@ abstract class AbstractControlCommand implements Callable<Integer> {
 
     abstract QueueSummary applyControl(QueueClient client) throws InterruptedException;
 
+    QueueClient createClient() {
+        return clientOptions.createClient();
+    }
+
+    OutputOptions getOutput() {
+        return output;
+    }
+
     PrintWriter getErrorWriter() {
         return output.getErrorWriter();
     }
@@ -31,7 +39,7 @@ abstract class AbstractControlCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        QueueSummary queue = applyControl(clientOptions.createClient());
+        QueueSummary queue = applyControl(createClient());
         new QueuePrinter(output, Clock.systemUTC()).printQueue(queue);
         return isComplete(queue) ? ExitStatus.SUCCESS : ExitStatus.NEGATIVE_RESULT;
     }

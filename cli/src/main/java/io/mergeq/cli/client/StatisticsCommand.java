@@ -5,8 +5,6 @@ import static io.mergeq.cli.TerminalText.formatDuration;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.cli.ClientOptions;
-import io.mergeq.cli.CommandException;
-import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.QueueOption;
@@ -15,29 +13,17 @@ import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
+import java.util.function.ObjLongConsumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** {@code mergeq statistics}. */
 @Command(name = "statistics", description = "Show latency and its causes, budget use, and the targets that cost most.")
 public final class StatisticsCommand implements Callable<Integer> {
     private static final int MAX_INTERVAL_COUNT = 8;
 
-    @Option(
-            names = "--since",
-            paramLabel = "TIME",
-            converter = Converters.PastTimeMs.class,
-            description = "Cover the changes that became final since TIME, such as 12h, 7d or 2027-01-31 (UTC).")
-    private @Nullable Long sinceMs;
-
-    @Option(
-            names = "--until",
-            paramLabel = "TIME",
-            converter = Converters.PastTimeMs.class,
-            description = "Cover the changes that became final before TIME.")
-    private @Nullable Long untilMs;
+    @Mixin
+    private PeriodOptions period = new PeriodOptions();
 
     @Mixin
     private QueueOption queueOption = new QueueOption();
@@ -50,11 +36,11 @@ public final class StatisticsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        if (sinceMs != null && untilMs != null && untilMs < sinceMs) {
-            throw new CommandException(ExitStatus.USAGE_ERROR, "--until must not precede --since");
-        }
-        QueueStatistics statistics =
-                clientOptions.createClient().forQueue(queueOption.getName()).getStatistics(sinceMs, untilMs);
+        period.checkOrder();
+        QueueStatistics statistics = clientOptions
+                .createClient()
+                .forQueue(queueOption.getName())
+                .getStatistics(period.sinceMs, period.untilMs);
         output.printResponse(statistics, writer -> printTables(statistics, writer));
         return ExitStatus.SUCCESS;
     }
@@ -84,10 +70,7 @@ public final class StatisticsCommand implements Callable<Integer> {
         Table flaky = new Table("FLAKY TARGET", "FLAKES", "LANDED CHANGES");
         statistics.flakyTargets().forEach(row -> flaky.addRow(row.target(), row.flakeCount(), row.landedCount()));
 
-        Table waits = new Table("WAITING FOR", "MEAN TIME");
-        statistics
-                .waitingTimes()
-                .forEach(row -> waits.addRow(ApiJson.formatEnum(row.cause()), formatDuration(row.meanMs())));
+        Table waits = createWaitTable(statistics.waitingTimes());
         Table costs = new Table("COSTLY TARGET", "SLOT TIME", "CHANGES");
         statistics
                 .targetCosts()
@@ -97,7 +80,7 @@ public final class StatisticsCommand implements Callable<Integer> {
                 .allTargetsCauses()
                 .forEach(row -> causes.addRow(row.changeCount() + " of " + statistics.allTargetsCount(), row.cause()));
         writer.println("The pending changes and "
-                + (sinceMs == null && untilMs == null
+                + (!period.isSet()
                         ? "the latest " + statistics.outcomeCount() + " final ones"
                         : "the " + statistics.outcomeCount() + " final ones of that period"
                                 + (statistics.sampleSize() < statistics.outcomeCount()
@@ -108,6 +91,27 @@ public final class StatisticsCommand implements Callable<Integer> {
             writer.println();
             table.printRows(writer);
         }
+    }
+
+    private static Table createWaitTable(List<QueueStatistics.WaitingTime> times) {
+        Table table = new Table("WAITING FOR", "MEAN TIME", "SHARE");
+        long totalMs =
+                times.stream().mapToLong(QueueStatistics.WaitingTime::meanMs).sum();
+        ObjLongConsumer<String> addRow = (label, meanMs) ->
+                table.addRow(label, formatDuration(meanMs), Math.round(100.0 * meanMs / totalMs) + "%");
+        if (totalMs > 0) {
+            times.stream()
+                    .filter(time -> time.meanMs() > 0)
+                    .forEach(time -> addRow.accept(time.cause().getDescription(), time.meanMs()));
+            addRow.accept("Total", totalMs);
+            addRow.accept(
+                    "Of that, what more slots shorten",
+                    times.stream()
+                            .filter(time -> time.cause().isBudgetCost())
+                            .mapToLong(QueueStatistics.WaitingTime::meanMs)
+                            .sum());
+        }
+        return table;
     }
 
     private static void addLatencyRow(Table table, String label, QueueStatistics.Latency latency) {

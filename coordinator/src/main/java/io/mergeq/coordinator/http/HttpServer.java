@@ -2,6 +2,7 @@ package io.mergeq.coordinator.http;
 
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
+import com.google.common.base.Ticker;
 import io.javalin.Javalin;
 import io.javalin.config.RoutesConfig;
 import io.mergeq.api.UserDetail;
@@ -24,6 +25,7 @@ import io.mergeq.coordinator.reporting.MainlineCheckTimes;
 import io.mergeq.coordinator.reporting.QueueDescriber;
 import io.mergeq.coordinator.reporting.QueueReporters;
 import io.mergeq.coordinator.submission.PendingChangeLimit;
+import io.mergeq.coordinator.whatif.WhatIfService;
 import io.mergeq.git.PushAccessCheck;
 import io.mergeq.replication.MembershipService;
 import java.time.Clock;
@@ -41,6 +43,7 @@ public final class HttpServer implements AutoCloseable {
     private final QueueMonitor monitor;
     private final EventStreamRoutes eventStreams;
     private final ReadExecutor reads;
+    private final WhatIfService replays;
     private final QueueAccess access;
     private final BuildLogRoutes logRoutes;
     private final BuildTestRoutes testRoutes;
@@ -67,6 +70,7 @@ public final class HttpServer implements AutoCloseable {
         eventStreams = new EventStreamRoutes(new EventRoutes(service, access, watcher), reads);
         logRoutes = new BuildLogRoutes(logs, reads, access);
         testRoutes = new BuildTestRoutes(service, access, tests);
+        replays = new WhatIfService(service, config, Ticker.systemTicker());
         javalin = Javalin.create(settings -> {
             ServerSettings.configureServer(settings, config);
             WebPage.registerFiles(settings);
@@ -119,6 +123,7 @@ public final class HttpServer implements AutoCloseable {
         monitor.close();
         watcher.close();
         reads.close();
+        replays.close();
         logRoutes.close();
     }
 
@@ -181,6 +186,7 @@ public final class HttpServer implements AutoCloseable {
         logRoutes.registerRoutes(router);
         testRoutes.registerRoutes(router);
         new StatisticsRoutes(service, access, reads, reporters).registerRoutes(router);
+        new WhatIfRoutes(access, replays).registerRoutes(router);
 
         QueueRoutes queueRoutes = new QueueRoutes(service, access, reads, monitor, health);
         queueRoutes.registerRoutes(router);

@@ -20,6 +20,12 @@ import java.util.function.Function;
 /** Serves statistics and the report of shadow mode. They read the history, so each has its own thread and delays no other read. */
 record StatisticsRoutes(
         QueueService cluster, QueueAccess access, ReadExecutor reads, QueueCache<QueueReporters> reporters) {
+    /** Returns the range of the parameters {@code since_ms} and {@code until_ms}, which is open where one is absent. */
+    static TimeRange readRange(ApiCall call) {
+        long sinceMs = call.getLongParameter("since_ms", 0, 0, Long.MAX_VALUE);
+        return new TimeRange(sinceMs, call.getLongParameter("until_ms", Long.MAX_VALUE, sinceMs, Long.MAX_VALUE));
+    }
+
     void registerRoutes(ApiRouter router) {
         Function<StatisticsReporter, CompletableFuture<QueueStatistics>> latest =
                 reads.shareReads("statistics", StatisticsReporter::computeStatistics);
@@ -35,10 +41,7 @@ record StatisticsRoutes(
                     if (call.findParameter("since_ms") == null && call.findParameter("until_ms") == null) {
                         return latest.apply(reporter);
                     }
-                    long sinceMs = call.getLongParameter("since_ms", 0, 0, Long.MAX_VALUE);
-                    long untilMs = call.getLongParameter("until_ms", Long.MAX_VALUE, sinceMs, Long.MAX_VALUE);
-                    return ranges.apply(reporter, new TimeRange(sinceMs, untilMs))
-                            .thenApply(Optional::orElseThrow);
+                    return ranges.apply(reporter, readRange(call)).thenApply(Optional::orElseThrow);
                 },
                 "queue",
                 "since_ms",

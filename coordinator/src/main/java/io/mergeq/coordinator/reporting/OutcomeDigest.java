@@ -38,11 +38,7 @@ record OutcomeDigest(
         ChangeOutcome outcome = change.outcome();
         Map<BuildKind, Long> buildTimesMs = new EnumMap<>(BuildKind.class);
         for (BuildRecord build : outcome.builds()) {
-            buildTimesMs.merge(
-                    build.spec().kind(),
-                    WaitingTimes.computeSlotTimeMs(build, outcome)
-                            / Math.max(1, build.spec().members().size()),
-                    Long::sum);
+            buildTimesMs.merge(build.spec().kind(), outcome.computeSlotShareMs(build), Long::sum);
         }
         return new OutcomeDigest(
                 summary,

@@ -14,15 +14,13 @@ record OutcomeSelection(List<OutcomeDigest> digests, long totalCount) {
         }
         QueueName queue = cached.get(0).summary().queue();
         long firstCachedIndex = cached.get(0).summary().queueIndex();
-        TimeRange.Indexes indexes = range.selectIndexes(
-                new TimeRange.Indexes(history.getQueueStart(queue).queueIndex(), firstCachedIndex + cached.size()),
-                index -> history.getSummary(queue, index).resolvedAtMs());
+        TimeRange.Indexes indexes = range.selectChanges(history, queue);
         long totalCount = indexes.end() - indexes.start();
         long sampleSize = Math.min(totalCount, RecentOutcomes.MAX_COUNT);
         return new OutcomeSelection(
                 LongStream.range(0, sampleSize)
                         .map(position -> indexes.start() + position * totalCount / sampleSize)
-                        .mapToObj(index -> index >= firstCachedIndex
+                        .mapToObj(index -> index >= firstCachedIndex && index < firstCachedIndex + cached.size()
                                 ? cached.get((int) (index - firstCachedIndex))
                                 : OutcomeDigest.read(history, history.getSummary(queue, index)))
                         .toList(),

@@ -60,8 +60,8 @@ record TestRuns(String change, long acceptedAtMs, long resolvedAtMs, long passed
             List<String> targets = Flakes.listExecutedTargets(build, outcome);
             runs.add(new Run(
                     build.spec().fundedAtMs(),
-                    WaitingTimes.getInterval(build, outcome).upperEndpoint(),
-                    WaitingTimes.computeSlotTimeMs(build, outcome),
+                    outcome.getEndMs(build),
+                    outcome.computeSlotTimeMs(build),
                     build.result() == BuildResult.PASSED,
                     targets.size() > OutcomeDigest.MAX_TARGETS
                             ? List.copyOf(targets.subList(0, OutcomeDigest.MAX_TARGETS))
@@ -72,7 +72,7 @@ record TestRuns(String change, long acceptedAtMs, long resolvedAtMs, long passed
         long passedAtMs = outcome.builds().stream()
                 .filter(build -> outcome.verdict() instanceof Verdict.Landed landed
                         && build.spec().id().equals(landed.build()))
-                .mapToLong(build -> WaitingTimes.getInterval(build, outcome).upperEndpoint())
+                .mapToLong(build -> outcome.getEndMs(build))
                 .findFirst()
                 .orElse(0);
         return new TestRuns(

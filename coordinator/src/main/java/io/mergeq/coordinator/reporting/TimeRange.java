@@ -1,11 +1,30 @@
 package io.mergeq.coordinator.reporting;
 
+import io.mergeq.coordinator.storage.ChangeFilter;
+import io.mergeq.coordinator.storage.HistoryReader;
+import io.mergeq.core.model.QueueName;
 import java.util.function.LongUnaryOperator;
 
 /** The times from {@code sinceMs} up to but excluding {@code untilMs}. */
 public record TimeRange(long sinceMs, long untilMs) {
     /** The indexes from {@code start} up to but excluding {@code end}. */
-    record Indexes(long start, long end) {}
+    public record Indexes(long start, long end) {}
+
+    public boolean contains(long timeMs) {
+        return sinceMs <= timeMs && timeMs < untilMs;
+    }
+
+    /** Returns the {@link FinalChangeSummary#queueIndex} of the changes of {@code queue} that became final in this range. */
+    public Indexes selectChanges(HistoryReader history, QueueName queue) {
+        long start = history.getQueueStart(queue).queueIndex();
+        long end = history.listChanges(ChangeFilter.ALL.withQueue(queue), null, 1).items().stream()
+                .mapToLong(latest -> latest.queueIndex() + 1)
+                .findFirst()
+                .orElse(start);
+        return selectIndexes(
+                new Indexes(start, end),
+                index -> history.getSummary(queue, index).resolvedAtMs());
+    }
 
     /** Returns the part of {@code all} that is in this range. {@code timeMsByIndex} must not decrease. */
     Indexes selectIndexes(Indexes all, LongUnaryOperator timeMsByIndex) {

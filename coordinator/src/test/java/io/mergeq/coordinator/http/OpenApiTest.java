@@ -155,6 +155,7 @@ class OpenApiTest {
         checkExchange("POST /v1/coordinators/d/remove", "", 200);
         assertThat(server.sendPost("/v1/recovery", "{'lost':['d']}").statusCode())
                 .isEqualTo(403);
+        checkExchange("GET /v1/what-if?budgets=4,8&since_ms=0&until_ms=1", "", 200);
         checkExchange("POST /v1/sessions", "", 200);
         checkExchange("POST /v1/sign-in-codes", "", 200);
         checkExchange("POST /v1/sign-out", "", 400);

@@ -7,6 +7,7 @@ import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeSearchPage;
 import io.mergeq.api.ChangeSummary;
+import io.mergeq.api.ErrorCode;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueStatistics.ContendedTarget;
 import io.mergeq.api.QueueStatistics.FlakyTarget;
@@ -69,6 +70,12 @@ class ReportRoutesTest {
         assertThat(statistics.contendedTargets())
                 .containsExactly(new ContendedTarget("*", 1, 2), new ContendedTarget("//y", 2, 1));
         assertThat(statistics.flakyTargets()).containsExactly(new FlakyTarget("//x", 1, 1));
+    }
+
+    @Test
+    void onlyAnAdministratorMayReplayTheHistory() {
+        ServerFixture.assertErrorCode(
+                ErrorCode.PERMISSION_DENIED, () -> server.createClient("alice").pollWhatIf(List.of(1), 0, 1));
     }
 
     @Test

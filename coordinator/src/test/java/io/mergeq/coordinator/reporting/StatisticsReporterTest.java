@@ -62,8 +62,30 @@ class StatisticsReporterTest {
         assertThat(statistics.waitingTimes())
                 .filteredOn(time -> time.meanMs() > 0)
                 .map(time -> time.cause() + " " + time.meanMs())
-                .containsExactly("LANDING_BUILD 95", "DEPENDENCIES 40", "FAILED_BUILDS 10", "NO_BUILD 5");
+                .containsExactly("NO_BUILD 5", "DEPENDENCIES 40", "LANDING_BUILD 95", "FAILED_BUILDS 10");
         assertThat(statistics.targetCosts()).containsExactly(new TargetCost("x", 2, 180), new TargetCost("y", 1, 30));
+    }
+
+    @Test
+    void countsBuildsOnWrongAssumptionsAndTheSlotWaitOfADependencyAsCostsOfTheBudget() {
+        submitChange(0, "a", "x");
+        submitChange(0, "b", "x");
+        applyCommand(0, new Command.FundBuild(new ChangeId("b"), BuildKind.SPECULATIVE, List.of(new ChangeId("a"))));
+        finishBuild(20, 1, BuildResult.FAILED);
+        fundBuild(20, "b");
+        fundBuild(60, "a");
+        finishBuild(100, 2, BuildResult.PASSED);
+        finishBuild(180, 3, BuildResult.PASSED);
+
+        assertThat(reporter.computeStatistics().waitingTimes())
+                .filteredOn(time -> time.meanMs() > 0)
+                .map(time -> time.cause() + " " + time.meanMs() + (time.budgetCost() ? " budget" : ""))
+                .containsExactly(
+                        "NO_BUILD 30 budget",
+                        "OTHER_BUILDS 10 budget",
+                        "DEPENDENCY_SLOTS 30 budget",
+                        "DEPENDENCIES 10",
+                        "LANDING_BUILD 100");
     }
 
     @Test

@@ -41,9 +41,6 @@ public record WorkloadChange(
         }
         targets.forEach(target -> FieldChecks.requireText("targets element", target));
         targets = List.copyOf(targets);
-        if (targets.contains(ChangeSpec.ALL_TARGETS)) {
-            throw new IllegalArgumentException("targets must name each target, got " + ChangeSpec.ALL_TARGETS);
-        }
         FieldChecks.requireRange("lines_changed", linesChanged, 0, Integer.MAX_VALUE);
         if (cancelS != null) {
             FieldChecks.requireRange("cancel_s", cancelS, submitS, FieldChecks.MAX_SECONDS);

@@ -125,15 +125,18 @@ public record WorkloadHeader(
     }
 
     public SimulatedFarm createFarm() {
-        return new SimulatedFarm(
-                SimulatedFarm.DEFAULT_MAINLINE_CHECK_S, 0, incidents, hints, fixedCostShare, testReports);
+        return createFarm(SimulatedFarm.DEFAULT_MAINLINE_CHECK_S);
     }
 
-    WorkloadHeader withBudget(int newBudget) {
+    public SimulatedFarm createFarm(double mainlineCheckS) {
+        return new SimulatedFarm(mainlineCheckS, 0, incidents, hints, fixedCostShare, testReports);
+    }
+
+    public WorkloadHeader withBudgetAndSeed(int newBudget, long newSeed) {
         return new WorkloadHeader(
                 format,
                 name,
-                seed,
+                newSeed,
                 newBudget,
                 cancelDelayS,
                 warmupS,

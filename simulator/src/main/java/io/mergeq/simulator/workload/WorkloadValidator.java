@@ -1,6 +1,7 @@
 package io.mergeq.simulator.workload;
 
 import io.mergeq.api.simulation.Defect;
+import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.QueueName;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,9 @@ final class WorkloadValidator {
         if (change.submitS() < previousSubmitS) {
             throw new IllegalArgumentException("submit_s must not be less than the previous change's %s, got %s"
                     .formatted(previousSubmitS, change.submitS()));
+        }
+        if (change.targets().contains(ChangeSpec.ALL_TARGETS)) {
+            throw new IllegalArgumentException("targets must name each target, got " + ChangeSpec.ALL_TARGETS);
         }
         for (String target : change.targets()) {
             QueueName queue = queuesByTarget.computeIfAbsent(target, unused -> change.toQueueName());

@@ -4,9 +4,7 @@ import io.mergeq.api.simulation.SimulatedFarm;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.model.BuildRequest;
 import io.mergeq.core.model.TargetSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,15 +38,9 @@ record SimulatedMember(SimulationSpec spec, List<String> targets, BuildDraws dra
         if ((members.size() == 1 && reusedTargets.isEmpty()) || fixedShare == null) {
             return longestS;
         }
-        Map<String, Double> workByTargetS = new HashMap<>();
-        for (SimulatedMember member : members) {
-            double workS = member.spec.durationS() / member.targets.size();
-            member.targets.forEach(target -> workByTargetS.merge(target, workS, Math::max));
-        }
-        reusedTargets.forEach(workByTargetS::remove);
-        double totalWorkS =
-                workByTargetS.values().stream().mapToDouble(Double::doubleValue).sum();
-        return fixedShare * longestS + (1 - fixedShare) * totalWorkS;
+        BuildWork work =
+                BuildWork.of(members, member -> member.spec.durationS(), SimulatedMember::targets, reusedTargets);
+        return fixedShare * work.longestS() + (1 - fixedShare) * work.totalS();
     }
 
     boolean hasFlake() {
