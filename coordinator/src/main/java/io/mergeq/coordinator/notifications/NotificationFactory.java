@@ -108,11 +108,11 @@ record NotificationFactory(QueueService service, String lineage, URI pageUrl) {
     }
 
     private Notification describeBreakage(LoggedEvent logged, MainlineBreakage breakage) {
-        String targets = breakage.targets().contains(ChangeSpec.ALL_TARGETS)
-                ? "the build of all targets"
-                : String.join(", ", breakage.targets());
-        return describeEvent(
-                        logged, NotificationType.MAINLINE_BROKEN, "The mainline is broken. It fails " + targets, "")
+        String summary = "The mainline is broken: build " + breakage.build() + " fails without any change"
+                + (breakage.targets().contains(ChangeSpec.ALL_TARGETS)
+                        ? ""
+                        : " on " + String.join(", ", breakage.targets()));
+        return describeEvent(logged, NotificationType.MAINLINE_BROKEN, summary, "")
                 .putField("build", breakage.build().toString())
                 .putField("commit", breakage.commit());
     }

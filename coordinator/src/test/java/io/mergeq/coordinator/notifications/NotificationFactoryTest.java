@@ -85,7 +85,7 @@ class NotificationFactoryTest {
         assertThat(parseBody(findNotification("release/1.2", event).orElseThrow())
                         .get("text")
                         .asText())
-                .startsWith("[release/1.2] The mainline is broken. It fails app, lib\n");
+                .startsWith("[release/1.2] The mainline is broken: build b7 fails without any change on app, lib\n");
         assertThat(findNotification("release-tools", event)).isEmpty();
     }
 
