@@ -15,7 +15,6 @@ import io.mergeq.codehost.PullRequest;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.LandingConfig;
 import java.time.Duration;
-import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -111,8 +110,7 @@ final class GiteaReader {
                     .findLabelEvent(label)
                     .map(event -> new PullRequest.LabelEvent(
                             event.path("id").asText(),
-                            OffsetDateTime.parse(event.path("created_at").asText())
-                                    .toEpochSecond(),
+                            GiteaTimeline.parseCreationTime(event).getEpochSecond(),
                             event.at("/user/login").asText(),
                             writers.canWrite(pull, timeline.get(), event)))
                     // An imported pull request has labels without events.

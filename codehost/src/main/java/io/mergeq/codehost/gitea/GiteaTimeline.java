@@ -74,8 +74,7 @@ record GiteaTimeline(List<JsonNode> events) {
         return events.stream()
                 .filter(event -> getTime(event) == time)
                 .findFirst()
-                .map(event ->
-                        OffsetDateTime.parse(event.path("created_at").asText()).toInstant())
+                .map(GiteaTimeline::parseCreationTime)
                 .orElse(Instant.EPOCH);
     }
 
@@ -160,6 +159,11 @@ record GiteaTimeline(List<JsonNode> events) {
 
     private static long findLatestTime(Stream<JsonNode> selection) {
         return selection.mapToLong(GiteaTimeline::getTime).max().orElse(0);
+    }
+
+    /** Returns when an event or a pull request was created, on the host's clock. */
+    static Instant parseCreationTime(JsonNode node) {
+        return OffsetDateTime.parse(node.path("created_at").asText()).toInstant();
     }
 
     private static long getTime(JsonNode event) {

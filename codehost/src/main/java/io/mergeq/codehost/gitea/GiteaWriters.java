@@ -9,7 +9,6 @@ import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.codehost.RepositoryAccess;
 import java.time.Duration;
-import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -121,7 +120,8 @@ final class GiteaWriters {
     private boolean followsCreation(JsonNode pull, GiteaTimeline timeline, JsonNode event) {
         if (!event.at("/user/login").equals(pull.at("/user/login"))
                 || timeline.followsCreation(event)
-                || parseCreationTime(event).isAfter(parseCreationTime(pull).plus(MAX_CREATION_TIME))) {
+                || GiteaTimeline.parseCreationTime(event)
+                        .isAfter(GiteaTimeline.parseCreationTime(pull).plus(MAX_CREATION_TIME))) {
             // The preceding event may be a push, whose record Gitea later deletes.
             eventsAfterCreation.put(event.path("id").asLong(), true);
         }
@@ -144,9 +144,5 @@ final class GiteaWriters {
 
     private static String formatMembersPath(JsonNode team) {
         return "/teams/" + team.path("id").asLong() + "/members";
-    }
-
-    private static OffsetDateTime parseCreationTime(JsonNode node) {
-        return OffsetDateTime.parse(node.path("created_at").asText());
     }
 }
