@@ -28,9 +28,7 @@ final class MachineChecks {
         List<BuildFailure> failures = Failures.listFailures(head).stream()
                 .filter(failure -> Objects.equals(failure.getJob(), run.job()))
                 .toList();
-        if (failures.stream()
-                .allMatch(failure ->
-                        attribution.getLastPassedBuild(run.getWorkerKey()).isAfter(failure.getId()))) {
+        if (failures.stream().allMatch(failure -> attribution.hasPassedSince(run.getWorkerKey(), failure.getId()))) {
             return List.of();
         }
         return failures.stream()

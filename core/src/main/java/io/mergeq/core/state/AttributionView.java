@@ -66,6 +66,11 @@ public interface AttributionView {
     /** Returns the most recently funded build that passed on a connected worker, or {@link BuildId#UNKNOWN}. */
     BuildId getLastPassedBuild(String workerKey);
 
+    /** Returns whether {@code workerKey} has passed a build that was funded after {@code build}. */
+    default boolean hasPassedSince(String workerKey, BuildId build) {
+        return getLastPassedBuild(workerKey).isAfter(build);
+    }
+
     /** Returns the latest passed builds in about the order of their completion, from which a new leader continues. */
     List<PassedBuild> listRecentPasses();
 

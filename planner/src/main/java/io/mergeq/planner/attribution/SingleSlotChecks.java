@@ -104,9 +104,7 @@ final class SingleSlotChecks implements Monitor {
     /** Returns whether {@code second} is of another worker, which has passed a build that was funded after {@code first}. */
     private boolean isTrustedRepetition(BuildFailure first, BuildFailure second) {
         return !second.getWorkerName().equals(first.getWorkerName())
-                && queue.getAttribution()
-                        .getLastPassedBuild(second.getWorkerKey())
-                        .isAfter(first.getId());
+                && queue.getAttribution().hasPassedSince(second.getWorkerKey(), first.getId());
     }
 
     private long countRunningChecks() {

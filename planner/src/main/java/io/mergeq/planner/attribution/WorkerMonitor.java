@@ -310,7 +310,7 @@ final class WorkerMonitor implements Monitor {
     }
 
     private boolean hasPassedSince(Fault fault) {
-        return attribution.getLastPassedBuild(fault.getWorkerKey()).isAfter(fault.build());
+        return attribution.hasPassedSince(fault.getWorkerKey(), fault.build());
     }
 
     private boolean hasOtherCause(List<String> failedTargets) {

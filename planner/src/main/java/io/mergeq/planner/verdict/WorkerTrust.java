@@ -96,8 +96,7 @@ final class WorkerTrust {
         String workerKey =
                 WorkerSession.createWorkerKey(workerName, baseline.failure().getJob());
         return queue.getAttribution()
-                .getLastPassedBuild(workerKey)
-                .isAfter(baseline.failure().getId());
+                .hasPassedSince(workerKey, baseline.failure().getId());
     }
 
     private boolean isLikelyToPass(SessionId id) {
