@@ -125,21 +125,7 @@ public sealed interface LogEvent {
                 List<String> assumesNotLanded,
                 @Nullable String session,
                 @Nullable String worker) {
-            this(build, head, kind, assumesLanded, assumesNotLanded, session, worker, null, null);
-        }
-
-        /** Creates the event of a build that skips no target. */
-        public BuildFunded(
-                String build,
-                String head,
-                String kind,
-                List<String> assumesLanded,
-                List<String> assumesNotLanded,
-                @Nullable String session,
-                @Nullable String worker,
-                @Nullable List<String> targets,
-                @Nullable List<String> members) {
-            this(build, head, kind, assumesLanded, assumesNotLanded, session, worker, targets, members, null, null);
+            this(build, head, kind, assumesLanded, assumesNotLanded, session, worker, null, null, null, null);
         }
 
         public BuildFunded {

@@ -73,7 +73,9 @@ class ReplayLogTest {
                                 null,
                                 null,
                                 null,
-                                List.of("a", "other")),
+                                List.of("a", "other"),
+                                null,
+                                null),
                         new LogEvent.BuildFinished("b1", "other", "passed", null, null, null, null),
                         new LogEvent.ChangeLanded("a", "b1", 0L),
                         new LogEvent.ChangeLanded("other", "b1", 1L))

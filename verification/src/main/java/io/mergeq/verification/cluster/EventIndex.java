@@ -182,7 +182,9 @@ public final class EventIndex {
                     run.session(),
                     run.worker(),
                     null,
-                    build.members());
+                    build.members(),
+                    null,
+                    null);
             BuildEvents events = new BuildEvents(funding, lastCursor, getTimeMs(lastEntry), budget);
             events.job = run.job();
             builds.put(run.run(), events);

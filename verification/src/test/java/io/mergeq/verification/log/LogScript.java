@@ -82,7 +82,9 @@ final class LogScript {
                         null,
                         null,
                         null,
-                        members);
+                        members,
+                        null,
+                        null);
             }
             case "hold" -> new LogEvent.ChangeHeld(id, "suspected");
             case "release" -> new LogEvent.ChangeReleased(id, List.of("t"));
@@ -97,6 +99,8 @@ final class LogScript {
                         null,
                         null,
                         arguments,
+                        null,
+                        null,
                         null);
             case "confirm" -> new LogEvent.FailureConfirmed(id, selectIds(arguments, "-"), selectIds(arguments, "+"));
             case "discard" -> new LogEvent.FailuresDiscarded(id, arguments);
