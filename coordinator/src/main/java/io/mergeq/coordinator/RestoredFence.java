@@ -131,11 +131,7 @@ public final class RestoredFence {
         }
         fenceRefs.add(options.fenceRef());
         for (String fenceRef : fenceRefs) {
-            new FenceGuard(
-                            stored,
-                            mirror,
-                            new LandingOptions(options.commits(), options.minPushInterval(), fenceRef),
-                            lineage)
+            new FenceGuard(stored, mirror, new LandingOptions(options.commits(), fenceRef), lineage)
                     .claimBeforeStart(clock);
         }
         return List.copyOf(fenceRefs);

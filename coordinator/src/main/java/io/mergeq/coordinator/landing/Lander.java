@@ -64,7 +64,7 @@ public final class Lander {
 
     private final LandingDiagnosis diagnosis;
     private final InstantSource clock;
-    private final Duration minPushInterval;
+    private final PushSchedule schedule;
     private final LandingCheck check;
     private final LandingGuard guard;
     private final FenceWriter fences;
@@ -80,6 +80,9 @@ public final class Lander {
     /** No landing starts in this interval. Its lower bound ends the delay if the clock steps back. */
     private Range<Instant> landingDelay = Range.closedOpen(Instant.EPOCH, Instant.EPOCH);
 
+    /** Whether the schedule has an interval for the next intent. */
+    private boolean hasReservation;
+
     /** The intent that the previous step opened, and whose members therefore need no further check. */
     private @Nullable LandingIntent checkedIntent;
 
@@ -92,13 +95,14 @@ public final class Lander {
             MainlineInspector inspector,
             InstantSource clock,
             LandingOptions options,
+            PushSchedule schedule,
             LandingCheck check,
             LandingGuard guard) {
         this(
                 queue,
                 new GitLandingRepository(mirror, inspector, options),
                 clock,
-                options.minPushInterval(),
+                schedule,
                 check,
                 guard,
                 () -> UUID.randomUUID().toString());
@@ -108,7 +112,7 @@ public final class Lander {
             LandingQueue queue,
             LandingRepository repository,
             InstantSource clock,
-            Duration minPushInterval,
+            PushSchedule schedule,
             LandingCheck check,
             LandingGuard guard,
             Supplier<String> intentIds) {
@@ -120,9 +124,9 @@ public final class Lander {
         this.diagnosis = new LandingDiagnosis(queue, repository, isolation);
         this.recorder = new MainlineRecorder(queue, repository, guard, intentIds);
         this.clock = clock;
-        this.minPushInterval = minPushInterval;
+        this.schedule = schedule;
         this.check = check;
-        this.fences = new FenceWriter(queue, repository, guard, intentIds, () -> delayLanding(minPushInterval));
+        this.fences = new FenceWriter(queue, repository, guard, intentIds, () -> recordPushes(1));
     }
 
     /** Finishes the open intent, or records a direct push, or opens an intent. */
@@ -168,6 +172,7 @@ public final class Lander {
         }
         requestDueRecheck(state.breakage());
         isolation.retainChanges(id -> queue.readState((view, submissions) -> view.findUndecidedChange(id) != null));
+        hasReservation &= !state.units().isEmpty();
         Instant now = clock.instant();
         if (landingDelay.contains(now) || isWithinPushInterval(now)) {
             return Objects.equals(state.remoteError(), isolation.describeProblem())
@@ -257,11 +262,30 @@ public final class Lander {
 
     /** Unlike {@link #landingDelay}, this covers the last landing of the previous leader. */
     private boolean isWithinPushInterval(Instant now) {
-        return !minPushInterval.isZero()
+        return !schedule.getInterval().isZero()
                 && queue.findLatestLandingTime()
-                        .filter(time -> Range.closedOpen(time, time.plus(minPushInterval))
+                        .filter(time -> Range.closedOpen(time, time.plus(schedule.getInterval()))
                                 .contains(now))
                         .isPresent();
+    }
+
+    /** Reserves the time of the next intent in the repository's schedule. Returns false if that time is still to come. */
+    private boolean tryReservePush() {
+        Duration delay = hasReservation ? Duration.ZERO : schedule.reservePushes(1, clock);
+        hasReservation = true;
+        if (!delay.isZero()) {
+            delayLanding(delay);
+        }
+        return delay.isZero();
+    }
+
+    /** Delays this lander after {@code pushCount} pushes, and the repository's other landers for those that had no reservation. */
+    private void recordPushes(int pushCount) {
+        if (!schedule.getInterval().isZero()) {
+            schedule.reservePushes(pushCount - (hasReservation ? 1 : 0), clock);
+            delayLanding(schedule.getInterval().multipliedBy(pushCount));
+        }
+        hasReservation = false;
     }
 
     private void delayLanding(Duration delay) {
@@ -271,6 +295,9 @@ public final class Lander {
 
     private StepResult beginLanding(
             LandingState state, String tip, @Nullable RemoteRefs listing, List<LandingUnit> units) throws GitException {
+        if (!tryReservePush()) {
+            return StepResult.WAIT_FOR_EVENT;
+        }
         long commitTimeS = clock.instant().getEpochSecond();
         List<LandingIntent.Member> members;
         try {
@@ -361,10 +388,7 @@ public final class Lander {
 
     private StepResult finishIntent(LandingIntent intent, LandingState state) throws IOException {
         IntentOutcome outcome = decideIntent(intent, state);
-        if (!minPushInterval.isZero()) {
-            int pushCount = outcome.kind() == IntentOutcome.Kind.LANDED ? 1 : PUSHES_PER_REFUSAL;
-            delayLanding(minPushInterval.multipliedBy(pushCount));
-        }
+        recordPushes(outcome.kind() == IntentOutcome.Kind.LANDED ? 1 : PUSHES_PER_REFUSAL);
         List<ChangeId> changes = LandingUnit.listIds(state.units());
         if (outcome.kind() == IntentOutcome.Kind.LANDED) {
             isolation.recordLanding(changes, clock.instant());

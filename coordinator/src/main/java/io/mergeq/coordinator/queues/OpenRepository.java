@@ -6,6 +6,7 @@ import io.mergeq.codehost.reconciler.PullRequestReader;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.ci.PushLimit;
+import io.mergeq.coordinator.landing.PushSchedule;
 import io.mergeq.coordinator.pullrequests.GitCredentialRefresher;
 import io.mergeq.git.Mirror;
 import java.io.Closeable;
@@ -14,7 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 
-/** What the queues of one repository share on one coordinator: the mirror and the client of the code host. */
+/** What the queues of one repository share on one coordinator: the mirror, the client of the code host and the limits of pushes. */
 public final class OpenRepository implements Closeable {
     private final Closer resources = Closer.create();
     private final RepositoryConfig config;
@@ -22,6 +23,7 @@ public final class OpenRepository implements Closeable {
     private final Optional<PullRequestReader> reader;
     private final Mirror mirror;
     private final PushLimit ciPushLimit;
+    private final PushSchedule landingSchedule;
 
     /** Opens the mirror in {@code mirrorDirectory}, without contacting the remote. */
     OpenRepository(NodeContext node, RepositoryConfig config, Path mirrorDirectory) throws IOException {
@@ -31,6 +33,7 @@ public final class OpenRepository implements Closeable {
         });
         this.config = config;
         this.ciPushLimit = new PushLimit(config.getMinPushInterval());
+        this.landingSchedule = new PushSchedule(config.getMinPushInterval());
         this.codeHost = config.codeHost().map(host -> node.codeHosts().createSharedClient(host, config.landing()));
         this.reader = codeHost.map(PullRequestReader::new);
         Optional<Integer> maxReadsPerSecond =
@@ -61,6 +64,10 @@ public final class OpenRepository implements Closeable {
 
     public PushLimit getCiPushLimit() {
         return ciPushLimit;
+    }
+
+    PushSchedule getLandingSchedule() {
+        return landingSchedule;
     }
 
     public Mirror getMirror() {

@@ -22,6 +22,7 @@ import io.mergeq.coordinator.landing.LandingCheck;
 import io.mergeq.coordinator.landing.LandingGuard;
 import io.mergeq.coordinator.landing.LandingQueue;
 import io.mergeq.coordinator.landing.MainlineRecorder;
+import io.mergeq.coordinator.landing.PushSchedule;
 import io.mergeq.coordinator.landing.QueueLineage;
 import io.mergeq.coordinator.landing.ShadowLandingRepository;
 import io.mergeq.coordinator.landing.StaleStateCheck;
@@ -273,7 +274,7 @@ public final class QueueServices implements Closeable {
                 landingQueue,
                 new ShadowLandingRepository(mirror, inspector, config.ciRevision(), follower::followHost),
                 InstantSource.system(),
-                /* minPushInterval= */ Duration.ZERO,
+                new PushSchedule(Duration.ZERO),
                 follower,
                 LandingGuard.NONE,
                 () -> UUID.randomUUID().toString());
@@ -320,6 +321,7 @@ public final class QueueServices implements Closeable {
                 inspector,
                 InstantSource.system(),
                 options,
+                repository.getLandingSchedule(),
                 pullRequests.map(LandingCheck.class::cast).orElse(new DisconnectedCheck(service)),
                 fence);
     }

@@ -99,6 +99,7 @@ final class LandingFixture implements LandingQueue {
     boolean hasOldWorker;
 
     Optional<Instant> latestLandingTime = Optional.empty();
+    PushSchedule schedule = new PushSchedule(Duration.ZERO);
 
     RunExecutor executor = run -> runBuild(machine.createBuildRequest(run));
 
@@ -236,7 +237,7 @@ final class LandingFixture implements LandingQueue {
                 repositoryDecorator.apply(new GitLandingRepository(
                         mirror, new MainlineInspector(mirror, analyzer, history::findChange), options)),
                 () -> Instant.ofEpochSecond(timeS.incrementAndGet()).plus(landerClockOffset),
-                options.minPushInterval(),
+                schedule,
                 check,
                 guard,
                 () -> UUID.randomUUID().toString());

@@ -47,8 +47,7 @@ class LandingOptionsTest {
         Path signers = Files.writeString(
                 directory.resolve("signers"), "bot@example.com " + Files.readString(directory.resolve("key.pub")));
         remoteGit.runCommand("config", "gpg.ssh.allowedSignersFile", signers.toString());
-        setOptions(
-                new LandingOptions(new CommitOptions(true, "Bot <bot@example.com>", key), Duration.ZERO, FENCE_BRANCH));
+        setOptions(new LandingOptions(new CommitOptions(true, "Bot <bot@example.com>", key), FENCE_BRANCH));
         BranchFixture branches = new BranchFixture(queue);
         branches.submitNewBranch("parent", "main", Map.of("x/a", "1"));
         String child = branches.submitNewBranch("child", "parent", Map.of("x/a", "2"));
@@ -72,7 +71,7 @@ class LandingOptionsTest {
     void fenceBranchNeedsNoForcePush() throws IOException {
         remoteGit.runCommand("config", "receive.denyNonFastForwards", "true");
         for (String id : List.of("a", "b")) {
-            setOptions(new LandingOptions(CommitOptions.DEFAULT, Duration.ZERO, FENCE_BRANCH));
+            setOptions(new LandingOptions(CommitOptions.DEFAULT, FENCE_BRANCH));
             queue.submitChange(id, "x/" + id, id);
             queue.runBuilds(id);
             queue.runLander();
@@ -85,7 +84,8 @@ class LandingOptionsTest {
 
     @Test
     void waitsForMinimumIntervalBetweenPushes() throws IOException {
-        setOptions(new LandingOptions(CommitOptions.DEFAULT, Duration.ofSeconds(10), FENCE_BRANCH));
+        queue.schedule = new PushSchedule(Duration.ofSeconds(10));
+        setOptions(new LandingOptions(CommitOptions.DEFAULT, FENCE_BRANCH));
         for (String id : List.of("a", "b", "c")) {
             queue.submitChange(id, "x/" + id, id);
             queue.runBuilds(id);
@@ -105,7 +105,8 @@ class LandingOptionsTest {
 
     @Test
     void waitsForMinimumIntervalAfterAPushOfTheFenceAlone() throws IOException {
-        setOptions(new LandingOptions(CommitOptions.DEFAULT, Duration.ofHours(1), FENCE_BRANCH));
+        queue.schedule = new PushSchedule(Duration.ofHours(1));
+        setOptions(new LandingOptions(CommitOptions.DEFAULT, FENCE_BRANCH));
         queue.submitChange("a", "x/a", "a");
         queue.executeCommand(new MainlineCommand.RequestFence());
         queue.runLander();
@@ -122,7 +123,8 @@ class LandingOptionsTest {
     @Test
     void waitsForMinimumIntervalAfterTheLandingOfAnotherLeader() throws IOException {
         queue.latestLandingTime = Optional.of(LandingFixture.LANDER_START_TIME);
-        setOptions(new LandingOptions(CommitOptions.DEFAULT, Duration.ofHours(1), FENCE_BRANCH));
+        queue.schedule = new PushSchedule(Duration.ofHours(1));
+        setOptions(new LandingOptions(CommitOptions.DEFAULT, FENCE_BRANCH));
         queue.submitChange("a", "x/a", "a");
         queue.runBuilds("a");
 
@@ -132,6 +134,37 @@ class LandingOptionsTest {
         queue.advanceLanderClock(Duration.ofHours(1));
         queue.runLander();
         queue.assertLanded("a");
+    }
+
+    @Test
+    void queuesOfOneRepositoryShareTheIntervalInTheOrderOfTheirRequests() throws IOException {
+        Duration interval = Duration.ofHours(1);
+        PushSchedule schedule = new PushSchedule(interval);
+        LandingFixture other = new LandingFixture(Files.createDirectory(directory.resolve("other")));
+        for (LandingFixture fixture : List.of(queue, other)) {
+            fixture.schedule = schedule;
+            fixture.restartLeader();
+            fixture.submitChange("a", "x/a", "a");
+            fixture.runBuilds("a");
+        }
+        queue.runLander();
+        other.advanceLanderClock(Duration.ofMinutes(10));
+        other.runLander();
+        queue.assertLanded("a");
+        other.assertLanded();
+
+        queue.submitChange("b", "x/b", "b");
+        queue.runBuilds("b");
+        for (LandingFixture fixture : List.of(queue, other)) {
+            fixture.advanceLanderClock(interval);
+            fixture.runLander();
+        }
+        queue.assertLanded("a");
+        other.assertLanded("a");
+
+        queue.advanceLanderClock(interval.plusMinutes(1));
+        queue.runLander();
+        queue.assertLanded("a", "b");
     }
 
     @Test

@@ -43,8 +43,7 @@ final class OwnDiffFixture {
 
     void enableMergeCommits() throws IOException {
         LandingOptions old = queue.options;
-        queue.options = new LandingOptions(
-                new CommitOptions(true, old.commits().committer(), null), old.minPushInterval(), old.fenceRef());
+        queue.options = new LandingOptions(new CommitOptions(true, old.commits().committer(), null), old.fenceRef());
         queue.replaceLeader();
         branches = new BranchFixture(queue);
     }

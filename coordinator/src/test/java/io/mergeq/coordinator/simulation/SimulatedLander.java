@@ -5,6 +5,7 @@ import io.mergeq.coordinator.landing.Lander;
 import io.mergeq.coordinator.landing.LandingCheck;
 import io.mergeq.coordinator.landing.LandingGuard;
 import io.mergeq.coordinator.landing.LandingQueue;
+import io.mergeq.coordinator.landing.PushSchedule;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.MainlineCommand;
@@ -38,7 +39,7 @@ final class SimulatedLander implements LandingQueue {
                 this,
                 new SimulatedRepository(cluster, queue, host.getProcess(), coroutine),
                 wallClock,
-                Duration.ZERO,
+                new PushSchedule(Duration.ZERO),
                 LandingCheck.NONE,
                 LandingGuard.NONE,
                 () -> OWNER.createIntentId(Long.toHexString(cluster.environment.random.nextLong())));

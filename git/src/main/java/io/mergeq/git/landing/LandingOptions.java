@@ -6,33 +6,30 @@ import io.mergeq.config.RepositoryConfig;
 import io.mergeq.core.model.CiChecks;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.QueueRefs;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * How changes are pushed.
  *
- * @param minPushInterval the shortest time between two landings; changes that become ready meanwhile share a push
  * @param fenceRef the full name of the fencing ref
  * @param ci the team's CI, whose checks a change must pass
  * @param ciRevision see {@link RepositoryConfig#ciRevision}
  */
-public record LandingOptions(
-        CommitOptions commits, Duration minPushInterval, String fenceRef, Optional<CiConfig> ci, long ciRevision) {
+public record LandingOptions(CommitOptions commits, String fenceRef, Optional<CiConfig> ci, long ciRevision) {
     public static final LandingOptions DEFAULT = fromConfig(RepositoryConfig.of(""));
 
-    public LandingOptions(CommitOptions commits, Duration minPushInterval, String fenceRef) {
-        this(commits, minPushInterval, fenceRef, Optional.empty(), 0);
+    public LandingOptions(CommitOptions commits, String fenceRef) {
+        this(commits, fenceRef, Optional.empty(), 0);
     }
 
     /** Returns these options of a default branch for the queue with {@code refs}. */
     public LandingOptions forQueue(QueueRefs refs) {
-        return new LandingOptions(commits, minPushInterval, refs.getFenceRef(fenceRef), ci, ciRevision);
+        return new LandingOptions(commits, refs.getFenceRef(fenceRef), ci, ciRevision);
     }
 
     public LandingOptions withCiRevision(long newRevision) {
-        return new LandingOptions(commits, minPushInterval, fenceRef, ci, newRevision);
+        return new LandingOptions(commits, fenceRef, ci, newRevision);
     }
 
     public CiChecks getCiChecks() {
@@ -42,10 +39,6 @@ public record LandingOptions(
     public static LandingOptions fromConfig(RepositoryConfig repository) {
         LandingConfig config = repository.landing();
         return new LandingOptions(
-                CommitOptions.fromConfig(config),
-                repository.getMinPushInterval(),
-                config.fenceRef(),
-                repository.ci(),
-                repository.ciRevision());
+                CommitOptions.fromConfig(config), config.fenceRef(), repository.ci(), repository.ciRevision());
     }
 }
