@@ -158,7 +158,7 @@ class OutagePageIT {
         browser.clickElement("Queue");
 
         browser.waitForText("[data-key='Why changes affect all targets']", "1 of 2 changes", "NEWS.md");
-        browser.waitForText("main", "landing build", "Slot time");
+        browser.waitForText("main", "The build that landed it", "Slot time");
         assertThat(cluster.runCommand("statistics", "--since=7d")
                         .assertSuccess()
                         .standardOutput())
