@@ -39,6 +39,31 @@ public record ChangeDetail(
         List<String> dependencies,
         List<BuildDetail> builds,
         @Nullable VerdictDetail verdict) {
+    public ChangeDetail withBuilds(List<BuildDetail> newBuilds) {
+        return new ChangeDetail(
+                id,
+                queue,
+                state,
+                holdReason,
+                sequence,
+                urgent,
+                priority,
+                author,
+                submitter,
+                title,
+                targets,
+                linesChanged,
+                parent,
+                branch,
+                acceptedAtMs,
+                qualifiedAtMs,
+                resolvedAtMs,
+                dependencyCount,
+                dependencies,
+                newBuilds,
+                verdict);
+    }
+
     /** Returns the time from which its latency counts. */
     public long computeStartMs() {
         return qualifiedAtMs == null ? acceptedAtMs : qualifiedAtMs;

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param conflictCandidates up to 5 changes that this one may fail together with, most likely first
  * @param actor the principal that cancelled the change
  * @param lost is true if the change landed, but a rollback of the git remote has removed it
+ * @param nextStep absent from a shadow report, and from releases up to 0.5
  */
 public record VerdictDetail(
         String message,
@@ -24,7 +25,8 @@ public record VerdictDetail(
         @Nullable String conflictsWith,
         @Nullable List<String> conflictCandidates,
         @Nullable String actor,
-        @Nullable Boolean lost) {
+        @Nullable Boolean lost,
+        @Nullable NextStep nextStep) {
     /** Why a change failed. */
     public enum Reason {
         BUILD_FAILED,
@@ -37,10 +39,18 @@ public record VerdictDetail(
         INVALID_JOB_FILE
     }
 
-    /** Returns a copy for a landing that the remote has lost. {@code remedy} says what happens next. */
-    public VerdictDetail withLoss(String remedy) {
+    public VerdictDetail withNextStep(NextStep step) {
+        return createCopy(message, lost, step);
+    }
+
+    /** Returns a copy for a landing that the remote has lost. */
+    public VerdictDetail withLoss(String remedy, NextStep step) {
+        return createCopy(message + ", but the git remote has lost that commit; " + remedy, true, step);
+    }
+
+    private VerdictDetail createCopy(String newMessage, @Nullable Boolean isLost, NextStep step) {
         return new VerdictDetail(
-                message + ", but the git remote has lost that commit; " + remedy,
+                newMessage,
                 build,
                 mainlineIndex,
                 commit,
@@ -49,7 +59,8 @@ public record VerdictDetail(
                 conflictsWith,
                 conflictCandidates,
                 actor,
-                true);
+                isLost,
+                step);
     }
 
     /** Returns {@code message}, followed by the changes that are involved in a conflict. */
@@ -59,6 +70,7 @@ public record VerdictDetail(
         }
         return conflictCandidates == null
                 ? message
-                : message + " (may conflict with " + String.join(", ", conflictCandidates) + ")";
+                : message + " (it has a defect of its own, or conflicts with " + String.join(" or ", conflictCandidates)
+                        + ")";
     }
 }

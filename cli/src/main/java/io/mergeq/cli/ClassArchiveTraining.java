@@ -29,10 +29,11 @@ public final class ClassArchiveTraining {
     /** Has the fields of each response that the commands print. The client ignores those of other responses. */
     private static final String RESPONSE = """
             {"id": "a", "state": "pending", "title": "", "targets": [], "dependencies": [], "pending_count": 1,
-             "problems": [],
-             "changes": [{"id": "a", "state": "pending"}],
-             "builds": [{"id": "b1", "kind": "probe", "state": "running", "worker": "w", "failed_targets": [],
-                         "assumes_landed": [], "assumes_not_landed": []}]}
+             "problems": [], "summary": "", "next_step": {"actor": "nobody", "text": ""},
+             "change": {"id": "a", "state": "pending", "title": "", "targets": [], "dependencies": [],
+                        "builds": [{"id": "b1", "kind": "probe", "state": "running", "worker": "w", "failed_targets": [],
+                                    "assumes_landed": [], "assumes_not_landed": []}]},
+             "changes": [{"id": "a", "state": "pending"}]}
             """;
 
     private static final List<List<String>> COMMANDS = List.of(

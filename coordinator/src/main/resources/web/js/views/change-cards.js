@@ -15,6 +15,7 @@ import {
   createTable,
   createQueueLink,
   createTargetLink,
+  createTime,
 } from "../components.js";
 import { createLogButton } from "../build-log.js";
 import { formatCount, formatDateTime, formatDuration, formatEnum, formatProbability } from "../format.js";
@@ -41,7 +42,7 @@ export function createDetailCard(change) {
       "Deciding build": verdict?.build,
       "Failed target": verdict?.target,
       "Probably conflicts with": verdict?.conflicts_with && createChangeLink(verdict.conflicts_with),
-      "May conflict with":
+      "If it is a conflict, with":
         verdict?.conflict_candidates && createInlineList(verdict.conflict_candidates, createChangeLink),
       Commit: verdict?.commit,
     }),
@@ -75,7 +76,20 @@ export function createDependencyCard(explanation) {
   );
 }
 
-export function createBuildCard(change, endMs) {
+export function createHistoryCard({ history }) {
+  return (
+    history.length > 0 &&
+    createCard(
+      "History",
+      createTable(history, JSON.stringify, "", {
+        Time: (entry) => createTime(entry.time_ms),
+        Event: (entry) => entry.text,
+      }),
+    )
+  );
+}
+
+export function createBuildCard({ change, build_notes }, endMs) {
   const jobs = change.builds.flatMap((build) => (build.jobs ?? []).map((job) => ({ ...job, build: build.id })));
   return createCard(
     "Builds",
@@ -85,7 +99,7 @@ export function createBuildCard(change, endMs) {
       Kind: (build) => build.kind,
       Result: (build) => [
         createBadge(getBuildState(build, change)),
-        build.cancel_reason && formatEnum(build.cancel_reason),
+        build.cancel_reason === "invalidated" ? "not counted" : formatEnum(build.cancel_reason ?? ""),
       ],
       "Failed targets": (build) => createInlineList(build.failed_targets),
       ...(change.builds.some((build) => build.hinted_changes) && {
@@ -102,8 +116,9 @@ export function createBuildCard(change, endMs) {
       "Assumes not landed": (build) =>
         createInlineList(build.assumes_not_landed, createChangeLink, build.assumes_not_landed_count),
       Worker: (build) => build.worker,
-      ...(change.branch && { Log: (build) => !build.jobs && createLogButton(build.id) }),
+      ...(change.branch && { Log: (build) => !build.jobs && createRunLog(build, build.id) }),
     }),
+    build_notes.map(({ builds, text }) => createNote(`${builds.join(", ")}: ${text}`)),
     jobs.length > 0 && createJobTable(jobs),
   );
 }

@@ -10,6 +10,7 @@ import {
   createDependencyCard,
   createDetailCard,
   createFailedTestCard,
+  createHistoryCard,
   createVerdictLog,
 } from "./change-cards.js";
 
@@ -53,7 +54,7 @@ function createEstimateMetric({ estimate, time_ms }) {
 }
 
 function createExplanation(explanation, queue, user) {
-  const { change, land_probability, warning } = explanation;
+  const { change, land_probability, next_step, notice, release_at_ms, warning } = explanation;
   const endMs = change.resolved_at_ms ?? explanation.time_ms;
   const isHeld = Boolean(change.hold_reason) || explanation.wait_reason === "held";
   const countBuilds = (result) => change.builds.filter((build) => build.result === result).length;
@@ -72,11 +73,14 @@ function createExplanation(explanation, queue, user) {
         change.state === "failed" &&
           change.branch &&
           change.verdict.build && [" ", createVerdictLog(change)],
+        createElement("span", { class: `next-step ${next_step.actor}` }, next_step.text),
       ),
+      notice && createBanner("warning", notice),
       warning && createBanner("failed", warning),
     ),
     createGroup(
       "columns",
+      release_at_ms && createMetric("Released in about", formatDuration(release_at_ms - endMs), "then built again"),
       land_probability !== undefined && [
         createEstimateMetric(explanation),
         createMetric(
@@ -99,7 +103,8 @@ function createExplanation(explanation, queue, user) {
     ),
     explanation.graph.length > 0 && createDependencyCard(explanation),
     createFailedTestCard(change),
-    createBuildCard(change, endMs),
+    createHistoryCard(explanation),
+    createBuildCard(explanation, endMs),
     createDetailCard(change),
   ];
 }

@@ -6,7 +6,9 @@ import io.mergeq.api.ChangeExplanation;
 import io.mergeq.cli.TerminalText;
 import io.mergeq.config.ClientConfig;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -23,6 +25,7 @@ final class ChangeFollower {
 
     private final Supplier<ClientConfig> configLoader;
     private final Consumer<String> progress;
+    private final Set<String> reportedTexts = new HashSet<>();
     private String previousReport = "";
     private @Nullable String previousWarning;
     private long reportedLatencyMs;
@@ -56,7 +59,7 @@ final class ChangeFollower {
     /** Reports new progress, a new warning, or an estimate that has moved by more than {@link #ESTIMATE_TOLERANCE}. */
     private void reportExplanation(ChangeExplanation explanation) {
         ChangeDetail change = explanation.change();
-        String estimateText = ExplanationText.formatEstimate(explanation);
+        String estimateText = explanation.estimate() == null ? null : ExplanationText.formatEstimate(explanation);
         String report = change.id() + " " + describeProgress(change)
                 + (estimateText == null ? ". " + explanation.summary() : "");
         long latencyMs =
@@ -67,11 +70,24 @@ final class ChangeFollower {
             previousReport = report;
             reportedLatencyMs = latencyMs;
         }
+        if (explanation.nextStep() != null) {
+            reportOnce(ExplanationText.formatNextStep(change.id(), explanation.nextStep()));
+        }
+        if (explanation.notice() != null) {
+            reportOnce(change.id() + " notice: " + explanation.notice());
+        }
         String warning = explanation.warning();
         if (!Objects.equals(warning, previousWarning)) {
             progress.accept(TerminalText.sanitizeText(
                     change.id() + (warning == null ? " warning withdrawn" : " warning: " + warning)));
             previousWarning = warning;
+        }
+    }
+
+    /** A change can alternate between building and waiting many times, so each text appears once. */
+    private void reportOnce(String text) {
+        if (reportedTexts.add(text)) {
+            progress.accept(TerminalText.sanitizeText(text));
         }
     }
 

@@ -7,6 +7,8 @@ import static io.mergeq.cli.TerminalText.formatList;
 import io.mergeq.api.BranchDetail;
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
+import io.mergeq.api.ChangeExplanation;
+import io.mergeq.api.ChangeExplanation.BuildNote;
 import io.mergeq.api.ChangePage;
 import io.mergeq.api.ChangePriority;
 import io.mergeq.api.ChangeSummary;
@@ -42,15 +44,18 @@ final class ChangePrinter {
                 change, writer -> writer.println(TerminalText.sanitizeText(change.id() + " " + formatState(change))));
     }
 
-    void printChange(ChangeDetail change) {
-        output.printResponse(change, writer -> {
-            createChangeTable(change).printRows(writer);
-            printBuilds(change, writer);
-        });
-    }
-
-    Table createChangeTable(ChangeDetail change) {
+    Table createChangeTable(ChangeExplanation explanation) {
+        ChangeDetail change = explanation.change();
         Table fields = new Table("Change", change.id()).addRow("State", formatState(change));
+        if (!change.state().isFinal()) {
+            fields.addRow("Progress", explanation.summary());
+        }
+        if (explanation.nextStep() != null) {
+            fields.addRow("Next", explanation.nextStep().text());
+        }
+        if (explanation.notice() != null) {
+            fields.addRow("Notice", explanation.notice());
+        }
         if (isInOtherQueue(change.queue())) {
             fields.addRow("Queue", change.queue());
         }
@@ -83,7 +88,8 @@ final class ChangePrinter {
         return fields;
     }
 
-    void printBuilds(ChangeDetail change, PrintWriter writer) {
+    void printBuilds(ChangeExplanation explanation, PrintWriter writer) {
+        ChangeDetail change = explanation.change();
         if (!change.builds().isEmpty()) {
             writer.println();
             createBuildTable(change).printRows(writer);
@@ -102,6 +108,9 @@ final class ChangePrinter {
                 writer.println(TerminalText.sanitizeText("The errors of " + build.id() + " point to "
                         + formatList(build.hintedChanges(), MAX_FIELD_VALUES) + "."));
             }
+        }
+        for (BuildNote note : Objects.<List<BuildNote>>requireNonNullElse(explanation.buildNotes(), List.of())) {
+            writer.println(TerminalText.sanitizeText(formatList(note.builds(), MAX_FIELD_VALUES) + ": " + note.text()));
         }
         FailedTestPrinter.printTests(change.builds(), writer);
     }

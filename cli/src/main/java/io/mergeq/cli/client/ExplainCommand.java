@@ -12,6 +12,7 @@ import io.mergeq.cli.TerminalText;
 import java.io.PrintWriter;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -40,11 +41,12 @@ public final class ExplainCommand implements Callable<Integer> {
         ChangeExplanation explanation = clientOptions.createClient().explainChange(id, Duration.ZERO);
         ChangePrinter printer = new ChangePrinter(output, Clock.systemUTC());
         output.printResponse(explanation, writer -> {
-            Table fields = printer.createChangeTable(explanation.change());
+            Table fields = printer.createChangeTable(explanation);
             addRows(fields, explanation);
             fields.printRows(writer);
             printBlockingChain(explanation, writer);
-            printer.printBuilds(explanation.change(), writer);
+            printHistory(explanation, writer);
+            printer.printBuilds(explanation, writer);
         });
         return ExitStatus.SUCCESS;
     }
@@ -53,7 +55,6 @@ public final class ExplainCommand implements Callable<Integer> {
         VerdictDetail verdict = explanation.change().verdict();
         if (verdict == null) {
             Double probability = explanation.landProbability();
-            fields.addRow("Progress", explanation.summary());
             addOptionalRow(fields, "Estimate", ExplanationText.formatEstimate(explanation));
             addOptionalRow(
                     fields,
@@ -65,7 +66,7 @@ public final class ExplainCommand implements Callable<Integer> {
             addOptionalRow(fields, "Failed target", verdict.target());
             addOptionalRow(fields, "Probably conflicts with", verdict.conflictsWith());
             if (verdict.conflictCandidates() != null) {
-                fields.addRow("May conflict with", String.join(", ", verdict.conflictCandidates()));
+                fields.addRow("If it is a conflict, with", String.join(", ", verdict.conflictCandidates()));
             }
             if (verdict.build() != null && explanation.change().branch() != null) {
                 fields.addRow(
@@ -87,6 +88,17 @@ public final class ExplainCommand implements Callable<Integer> {
         if (value != null) {
             fields.addRow(name, value);
         }
+    }
+
+    private static void printHistory(ChangeExplanation explanation, PrintWriter writer) {
+        List<ChangeExplanation.HistoryEntry> history = explanation.history();
+        if (history == null || history.isEmpty()) {
+            return;
+        }
+        Table table = new Table("TIME", "EVENT");
+        history.forEach(entry -> table.addRow(Instant.ofEpochSecond(entry.timeMs() / 1000), entry.text()));
+        writer.println();
+        table.printRows(writer);
     }
 
     private static void printBlockingChain(ChangeExplanation explanation, PrintWriter writer) {

@@ -1,6 +1,7 @@
 package io.mergeq.cli.client;
 
 import io.mergeq.api.ChangeExplanation;
+import io.mergeq.api.NextStep;
 import io.mergeq.cli.TerminalText;
 import org.jspecify.annotations.Nullable;
 
@@ -11,14 +12,19 @@ final class ExplanationText {
     /** Returns the estimate relative to the explanation's time, or null if there is none. */
     static @Nullable String formatEstimate(ChangeExplanation explanation) {
         ChangeExplanation.Estimate estimate = explanation.estimate();
-        if (estimate == null) {
-            return null;
-        }
         long nowMs = explanation.timeMs();
+        if (estimate == null) {
+            Long releaseAtMs = explanation.releaseAtMs();
+            return releaseAtMs == null ? null : "released in about " + TerminalText.formatDuration(releaseAtMs - nowMs);
+        }
         return "lands in about " + TerminalText.formatDuration(estimate.landAtMs() - nowMs) + " ("
                 + TerminalText.formatDuration(estimate.earliestAtMs() - nowMs) + " to "
                 + TerminalText.formatDuration(estimate.latestAtMs() - nowMs)
                 + (estimate.truncated() ? " or more)" : ")");
+    }
+
+    static String formatNextStep(String id, NextStep step) {
+        return TerminalText.sanitizeText(id + " next: " + step.text());
     }
 
     /** Formats a percentage from 1 to 99, because the outcome of a pending change is never certain. */

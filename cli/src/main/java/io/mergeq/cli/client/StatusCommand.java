@@ -1,5 +1,6 @@
 package io.mergeq.cli.client;
 
+import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.ChangeFilter;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.QueueSummary;
@@ -9,6 +10,7 @@ import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.QueueSelectionOptions;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,7 +39,13 @@ public final class StatusCommand implements Callable<Integer> {
         QueueClient client = clientOptions.createClient().forQueue(queues.getName());
         ChangePrinter printer = new ChangePrinter(output, Clock.systemUTC());
         if (id != null) {
-            printer.printChange(client.getChange(id));
+            if (output.isJson()) {
+                output.printResponse(client.getChange(id), writer -> {});
+            } else {
+                ChangeExplanation explanation = client.explainChange(id, Duration.ZERO);
+                printer.createChangeTable(explanation).printRows(output.getWriter());
+                printer.printBuilds(explanation, output.getWriter());
+            }
             return ExitStatus.SUCCESS;
         }
         QueueSummary queue = client.getQueueSummary();

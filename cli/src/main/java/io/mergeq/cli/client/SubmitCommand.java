@@ -7,6 +7,7 @@ import io.mergeq.api.ChangePriority;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
+import io.mergeq.api.VerdictDetail;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.CommandException;
@@ -137,9 +138,15 @@ public final class SubmitCommand implements Callable<Integer> {
         ChangeDetail change =
                 new ChangeFollower(clientOptions::loadConfig, errors::println).awaitVerdict(response.id());
         new ChangePrinter(output, Clock.systemUTC()).printVerdict(change);
-        boolean isLost =
-                Boolean.TRUE.equals(Objects.requireNonNull(change.verdict()).lost());
-        return change.state() == ChangeState.LANDED && !isLost ? ExitStatus.SUCCESS : ExitStatus.NEGATIVE_RESULT;
+        VerdictDetail verdict = Objects.requireNonNull(change.verdict());
+        if (change.state() == ChangeState.LANDED && !Boolean.TRUE.equals(verdict.lost())) {
+            return ExitStatus.SUCCESS;
+        }
+        if (verdict.nextStep() != null) {
+            output.getWriter().flush();
+            errors.println(ExplanationText.formatNextStep(change.id(), verdict.nextStep()));
+        }
+        return ExitStatus.NEGATIVE_RESULT;
     }
 
     private Function<QueueClient, SubmitResponse> createSubmission(String changeId) {

@@ -59,6 +59,17 @@ class SubmitWaitTest {
     }
 
     @Test
+    void printsEachNextStepOnce() throws IOException {
+        String building = formatPending("'summary':'','next_step':{'actor':'nobody','text':'It lands.'}");
+        String paused =
+                formatPending("'summary':'','next_step':{'actor':'operator','text':'Resume.'},'notice':'Moved.'");
+
+        assertThat(listProgressLines(building, paused, building, paused))
+                .hasSize(5)
+                .endsWith("a next: It lands.", "a next: Resume.", "a notice: Moved.");
+    }
+
+    @Test
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void followsTheChangeToACoordinatorThatTheClusterNamed() throws IOException {
         HttpServer added = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

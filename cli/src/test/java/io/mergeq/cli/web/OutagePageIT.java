@@ -139,7 +139,13 @@ class OutagePageIT {
         browser.clickElement("Log");
         browser.waitForText("dialog pre", "mirror unreachable");
         browser.openChange(id);
-        browser.waitForText(".banner", "builds fail without this change too");
+        browser.waitForText(
+                ".banner", "builds fail without this change too", "An operator should act, not the author.");
+        browser.clickElement("Queue");
+        browser.clickSelector("option[value=held]");
+        browser.waitForText("#changes", id, "held");
+        browser.waitForCount("#changes tbody tr", 1);
+        browser.openChange(id);
         assertThat(cluster.runCommand("status").standardOutput())
                 .contains("check the services")
                 .doesNotContain("push a fix");
@@ -147,6 +153,7 @@ class OutagePageIT {
         Files.writeString(faultFile, "");
 
         browser.waitForText(".banner", "Landed");
+        browser.waitForText("[data-key=History]", "Held because the mainline is broken.", "Released");
     }
 
     @Test
@@ -329,7 +336,9 @@ class OutagePageIT {
             submitAndWaitForBuild(newClient, newRemote, "valid", BuildDetail.Result.PASSED);
 
             browser.openChange("valid");
-            browser.waitForText("main", "It waits for 1 unresolved dependency", "no estimate yet");
+            browser.waitForText("main", "It waits for 1 unresolved dependency");
+            browser.waitForScriptResult(
+                    "return /Lands in about\\s+(0\\.|[1-9])/.test(document.querySelector('main').innerText)", true);
 
             Files.createFile(farm.resolve("released"));
             browser.waitForText(".banner", "Landed");

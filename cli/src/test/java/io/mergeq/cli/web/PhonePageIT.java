@@ -2,12 +2,16 @@ package io.mergeq.cli.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.client.QueueClient;
+import io.mergeq.api.simulation.Defect;
+import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.cli.testing.Browser;
 import io.mergeq.cli.testing.Changes;
 import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.config.ClientConfig;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -123,6 +127,62 @@ class PhonePageIT {
         browser.waitForText("[data-key=Controls] dl", "paused for all changes");
         browser.applyAction("Resume landing", null);
         browser.waitForText("[data-key=Controls] dl", "enabled");
+    }
+
+    @Test
+    void saysWhyAChangeWaitsAndThatNobodyMustAct() {
+        browser.openChange("c0");
+
+        browser.waitForText(".next-step", "No action is needed. It lands once it has passed");
+        assertThat(cluster.runCommand("status", "c0").assertSuccess().standardOutput())
+                .containsPattern("Next +No action is needed");
+    }
+
+    @Test
+    void showsTheSameStepAfterAFailureOnThePageAndInEveryCommand() {
+        String errors = cluster.runCommand(
+                        "submit",
+                        "--id=defective",
+                        "--targets=//defect",
+                        "--duration=0.01",
+                        "--failure-probability=1",
+                        "--wait")
+                .standardError();
+        String step = client.getChange("defective").verdict().nextStep().text();
+        assertThat(step).startsWith("The author should act.");
+
+        browser.openChange("defective");
+
+        browser.waitForText(".next-step.author", step);
+        browser.assertReadable();
+        assertThat(errors).contains("defective next: " + step);
+        for (String command : List.of("status", "explain")) {
+            assertThat(cluster.runCommand(command, "defective").standardOutput())
+                    .contains(step);
+        }
+    }
+
+    @Test
+    void saysWhyAnUrgentChangeWasMovedBehindItsPrerequisite() {
+        Changes.submitChange(client, "library", "//library", UNFINISHED_BUILD_S);
+        Defect missingLibrary = new Defect("//library", null, "library", 1);
+        client.submitChange(new SubmitRequest(
+                "caller",
+                null,
+                null,
+                List.of("//library"),
+                1,
+                null,
+                SimulationSpec.of(0.01, 0, List.of(missingLibrary))));
+        browser.openChange("caller");
+
+        browser.applyAction("Mark urgent", null);
+
+        browser.waitForText(".banner.warning", "mergeq cleared its urgency", "may need an earlier one");
+        browser.waitForText("[data-key=History]", "admin marked it urgent.", "mergeq cleared its urgency");
+        browser.assertReadable();
+        assertThat(cluster.runCommand("explain", "caller").standardOutput())
+                .containsPattern("Notice +mergeq cleared its urgency");
     }
 
     @Test

@@ -106,7 +106,8 @@ record FailureText(CodeHost host, PullRequestQueue queue, String commit, Verdict
         }
         return Optional.of(verdict.conflictCandidates())
                 .filter(ids -> !ids.isEmpty())
-                .map(ids -> "may conflict with " + String.join(", ", Lists.transform(ids, this::formatReference)));
+                .map(ids -> "has a defect of its own, or conflicts with "
+                        + String.join(" or ", Lists.transform(ids, this::formatReference)));
     }
 
     private String formatReference(ChangeId id) {

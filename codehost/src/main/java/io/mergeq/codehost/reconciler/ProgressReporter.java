@@ -112,7 +112,7 @@ final class ProgressReporter {
                 id,
                 "Queued"
                         + estimate.map(time -> ", expected to land by " + TIME_FORMAT.format(time))
-                                .orElse("") + ". " + summary);
+                                .orElse("") + ". " + summary + " " + progress.action());
         // The interval between renewals doubles, which bounds the writes for a change that is always late.
         Instant minExpirationTime = now.plus(Duration.between(previous.firstWriteTime(), now));
         shownById.put(

@@ -20,8 +20,9 @@ public interface PullRequestQueue {
      * What a pending change waits for.
      *
      * @param summary a short sentence without figures, which stays true until the cause changes
+     * @param action a short sentence that says who should act
      */
-    record Progress(Phase phase, String summary) {}
+    record Progress(Phase phase, String summary, String action) {}
 
     /** How long a {@link Progress} lasts. */
     enum Phase {
@@ -75,6 +76,9 @@ public interface PullRequestQueue {
 
     /** Returns the page of the run on the team's CI that has failed the change {@code id}, if one has. */
     Optional<String> findFailedRunUrl(ChangeId id);
+
+    /** Returns sentences without markup that say what to do about the final change {@code id}. */
+    String describeNextStep(ChangeId id);
 
     /** Returns the controls that set or cleared the urgency of the change {@code id}, newest first. */
     List<UrgencyControl> listUrgencyControls(ChangeId id);

@@ -231,7 +231,8 @@ final class StatusReporter {
                             .map(url -> "See " + FailureText.formatLink("the CI's run", url) + " for the log, and "
                                     + link + " for all builds.")
                             .orElse("See " + link
-                                    + (failed.build() == null ? "." : " for the log of build " + failed.build() + "."));
+                                    + (failed.build() == null ? "." : " for the log of build " + failed.build() + "."))
+                    + "\n\n" + queue.describeNextStep(entry.id());
         } else if (entry.verdict() instanceof Verdict.Cancelled cancelled) {
             text = "`" + cancelled.actor() + "` cancelled " + link + " in the merge queue.";
         } else {

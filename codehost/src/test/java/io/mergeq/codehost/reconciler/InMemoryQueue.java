@@ -33,7 +33,7 @@ final class InMemoryQueue implements PullRequestQueue {
     final List<String> intermediateCommits = new ArrayList<>();
 
     final ListMultimap<ChangeId, UrgencyControl> urgencyControls = ArrayListMultimap.create();
-    Progress progress = new Progress(Phase.ADVANCING, "1 build is running.");
+    Progress progress = new Progress(Phase.ADVANCING, "1 build is running.", "No action is needed.");
     final List<ChangeId> confirmedIds = new ArrayList<>();
     String buildLog = "";
     List<FailedTest> failedTests = List.of();
@@ -98,6 +98,11 @@ final class InMemoryQueue implements PullRequestQueue {
     @Override
     public Optional<String> findFailedRunUrl(ChangeId id) {
         return failedRunUrl;
+    }
+
+    @Override
+    public String describeNextStep(ChangeId id) {
+        return "The author should act.";
     }
 
     @Override

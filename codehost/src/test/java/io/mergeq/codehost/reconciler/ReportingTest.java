@@ -44,15 +44,15 @@ class ReportingTest {
         assertThat(host.writeCount).isOne();
 
         for (int index = 0; index < 20; index++) {
-            queue.progress = new Progress(Phase.ADVANCING, "Step " + index + ".");
+            queue.progress = new Progress(Phase.ADVANCING, "Step " + index + ".", "No action is needed.");
             reconciler.refreshStatuses();
         }
         assertThat(host.writeCount).isEqualTo(5);
-        assertThat(pullRequest.status.description()).endsWith("waits for its turn.");
+        assertThat(pullRequest.status.description()).endsWith("waits for its turn. No action is needed.");
 
-        queue.progress = new Progress(Phase.BLOCKED, "No build can start.");
+        queue.progress = new Progress(Phase.BLOCKED, "No build can start.", "An operator should act.");
         reconciler.refreshStatuses();
-        assertThat(pullRequest.status.description()).endsWith("No build can start.");
+        assertThat(pullRequest.status.description()).endsWith("No build can start. An operator should act.");
         assertThat(host.readCount).isEqualTo(readCount);
     }
 
@@ -61,7 +61,7 @@ class ReportingTest {
         String firstCommit = pullRequest.headCommit;
         pullRequest.headCommit = "second";
         reconcilePullRequest(1);
-        queue.progress = new Progress(Phase.BLOCKED, "No build can start.");
+        queue.progress = new Progress(Phase.BLOCKED, "No build can start.", "An operator should act.");
         reconciler.refreshStatuses();
 
         assertThat(host.statusesByCommit.get(firstCommit).description())
@@ -81,6 +81,7 @@ class ReportingTest {
         assertThat(failWithConflict())
                 .contains(
                         "It probably conflicts with #2.",
+                        "\n\nThe author should act. To queue this pull request again",
                         "\n\n    src/a.c:7: error: @all see https://ci.internal:8080/x\n")
                 .doesNotContain("compiling");
         assertThat(pullRequest.status.description())

@@ -14,6 +14,7 @@ import io.mergeq.codehost.reconciler.QueueEntry;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.logs.BuildLogReader;
 import io.mergeq.coordinator.reporting.ChangeExplainer;
+import io.mergeq.coordinator.reporting.VerdictSteps;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.coordinator.storage.Page;
 import io.mergeq.coordinator.submission.BranchService;
@@ -91,7 +92,8 @@ record ReplicatedPullRequestQueue(
             Phase phase = status.isPredictable() ? Phase.ADVANCING : Phase.BLOCKED;
             return new Progress(
                     status.reason() == ChangeExplanation.WaitReason.LANDING ? Phase.LANDING : phase,
-                    status.formatHeadline());
+                    status.formatHeadline(),
+                    status.nextStep().actor().getSentence());
         });
     }
 
@@ -123,6 +125,14 @@ record ReplicatedPullRequestQueue(
         return findFailingBuild(id)
                 .filter(build -> build.spec().workerName().equals(WorkerSession.TEAM_CI.workerName()))
                 .map(BuildRecord::jobUrl);
+    }
+
+    @Override
+    public String describeNextStep(ChangeId id) {
+        return VerdictSteps.getNextStep(
+                        Objects.requireNonNull(service.getHistory().findChange(id))
+                                .outcome())
+                .text();
     }
 
     private Optional<BuildRecord> findFailingBuild(ChangeId id) {

@@ -1,11 +1,13 @@
 package io.mergeq.coordinator.reporting;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.ChangeExplanation.WaitReason;
+import io.mergeq.api.VerdictDetail;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.core.model.BuildResult;
@@ -20,6 +22,7 @@ import io.mergeq.planner.estimate.DependencySnapshot;
 import io.mergeq.planner.estimate.LandEstimator;
 import java.time.Clock;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,17 +41,21 @@ public final class ChangeExplainer {
     /** A busy planner costs an explanation only its forecast. */
     private static final long PLANNER_TIMEOUT_MS = 1_000;
 
+    /** The latest ones tend to resolve last. */
+    private static final int MAX_ESTIMATED_FORMER_DEPENDENCIES = 8;
+
     private final QueueService service;
     private final RecentOutcomes outcomes;
     private final ChangeReader changes;
     private final Clock clock;
     private final WaitClassifier waits;
 
-    /** An undecided change.  */
+    /** An undecided change. Its hold ends with the verdicts of {@code formerDependencies}. */
     private record Subject(
             ChangeDetail change,
             WaitStatus status,
             List<String> stackedChanges,
+            List<ChangeId> formerDependencies,
             boolean isInOutage,
             @Nullable FailureEvidence evidence) {}
 
@@ -72,11 +79,9 @@ public final class ChangeExplainer {
                 .map(probabilities ->
                         new Forecast(capture.snapshot(), probabilities, outcomes.getTimingModel(), nowMs));
         Map<ChangeId, ChangeExplanation> explanations = new HashMap<>();
-        capture.subjects()
-                .forEach((id, subject) ->
-                        explanations.put(id, explainWait(subject, forecast.flatMap(all -> all.findChange(id)), nowMs)));
+        capture.subjects().forEach((id, subject) -> explanations.put(id, explainWait(id, subject, forecast, nowMs)));
         for (ChangeId id : Sets.difference(ids, capture.subjects().keySet())) {
-            changes.findFinalChange(id).ifPresent(change -> explanations.put(id, explainVerdict(change, nowMs)));
+            changes.findFinalChange(id).ifPresent(change -> explanations.put(id, explainVerdict(id, change, nowMs)));
         }
         return explanations;
     }
@@ -100,20 +105,36 @@ public final class ChangeExplainer {
                 .filter(build -> build.getRecord().result() == BuildResult.FAILED)
                 .toList();
         Map<ChangeId, Subject> subjects = new HashMap<>();
+        Set<PendingChange> heads = new LinkedHashSet<>();
         for (PendingChange change : undecided) {
+            List<PendingChange> formerDependencies = listEstimatedFormerDependencies(queue, submissions, change);
+            heads.addAll(change.getHoldReason() == null ? List.of(change) : formerDependencies);
             subjects.put(
                     change.getId(),
                     new Subject(
                             changes.mapper().toDetail(change, queue, submissions),
                             waits.classifyChange(queue, submissions, change),
                             listStackedChanges(change),
+                            formerDependencies.stream()
+                                    .map(PendingChange::getId)
+                                    .toList(),
                             WaitClassifier.isInOutage(queue, change),
                             FailureEvidence.findEvidence(queue, change, failedBuilds)));
         }
-        List<PendingChange> heads = undecided.stream()
-                .filter(change -> change.getHoldReason() == null)
+        return new Capture(subjects, DependencySnapshot.captureChanges(queue, List.copyOf(heads)), queue.getTimeMs());
+    }
+
+    /** Returns none if the wait of one of them has no predictable end. */
+    private List<PendingChange> listEstimatedFormerDependencies(
+            QueueView queue, SubmissionView submissions, PendingChange change) {
+        List<PendingChange> latest = Lists.reverse(HoldWaits.listFormerDependencies(queue, change)).stream()
+                .limit(MAX_ESTIMATED_FORMER_DEPENDENCIES)
                 .toList();
-        return new Capture(subjects, DependencySnapshot.captureChanges(queue, heads), queue.getTimeMs());
+        return latest.stream()
+                        .allMatch(other ->
+                                waits.classifyChange(queue, submissions, other).isPredictable())
+                ? latest
+                : List.of();
     }
 
     private static List<String> listStackedChanges(PendingChange change) {
@@ -147,25 +168,42 @@ public final class ChangeExplainer {
         return change != null && change.outcome().isLanded() ? 1 : 0;
     }
 
-    private static ChangeExplanation explainWait(Subject subject, Optional<ChangeForecast> forecast, long nowMs) {
-        boolean isPredictable = subject.status().isPredictable();
+    private ChangeExplanation explainWait(ChangeId id, Subject subject, Optional<Forecast> queueForecast, long nowMs) {
+        WaitStatus status = subject.status();
+        boolean isPredictable = status.isPredictable();
+        Optional<ChangeForecast> forecast = queueForecast.flatMap(all -> all.findChange(id));
         Optional<ChangeForecast> outcome = forecast.filter(known -> !subject.isInOutage());
+        String warning = outcome.map(known -> findWarning(subject, known)).orElse(null);
+        ChangeTimeline timeline = new ChangeTimeline(service.getHistory(), id);
+        ChangeDetail change = addFailedGroups(subject.change(), timeline);
         return new ChangeExplanation(
-                subject.change(),
+                change,
                 nowMs,
-                subject.status().reason(),
-                subject.status().summary(),
-                outcome.map(known -> findWarning(subject, known)).orElse(null),
+                status.reason(),
+                status.summary(),
+                status.nextStep()
+                        .withDetails(warning != null && subject.evidence() != null ? WaitStatus.EARLY_FIX_ADVICE : ""),
+                timeline.findNotice(),
+                warning,
                 outcome.map(ChangeForecast::getLandProbability).orElse(null),
                 forecast.filter(known -> isPredictable)
                         .map(ChangeForecast::findEstimate)
-                        // The forecast has no time for the verdict of a dependency whose builds have ended.
-                        .filter(estimate ->
-                                subject.status().reason() != WaitReason.DEPENDENCIES || estimate.landAtMs() > nowMs)
+                        // The forecast has no time for a check of the mainline or a push.
+                        .filter(estimate -> status.reason() == WaitReason.LANDING || estimate.landAtMs() > nowMs)
+                        .orElse(null),
+                queueForecast
+                        .filter(known -> status.reason() == WaitReason.HELD)
+                        .map(known -> known.findLastVerdictTimeMs(subject.formerDependencies()))
                         .orElse(null),
                 forecast.map(known -> known.listBlockers(isPredictable)).orElse(List.of()),
                 forecast.map(known -> known.listNodes(isPredictable)).orElse(List.of()),
-                subject.stackedChanges());
+                subject.stackedChanges(),
+                timeline.getEntries(),
+                timeline.listBuildNotes(change));
+    }
+
+    private ChangeDetail addFailedGroups(ChangeDetail change, ChangeTimeline timeline) {
+        return changes.mapper().addBuilds(change, timeline.getFailedGroups(), service.getHistory());
     }
 
     /** A low probability that rests only on the outcomes of other changes is no reason for a warning. */
@@ -181,13 +219,30 @@ public final class ChangeExplainer {
         return evidence == null ? null : "It will probably fail: " + evidence.description() + ".";
     }
 
-    private static ChangeExplanation explainVerdict(ChangeDetail change, long nowMs) {
+    private ChangeExplanation explainVerdict(ChangeId id, ChangeDetail stored, long nowMs) {
+        ChangeTimeline timeline = new ChangeTimeline(service.getHistory(), id);
+        ChangeDetail change = addFailedGroups(stored, timeline);
+        VerdictDetail verdict = Objects.requireNonNull(change.verdict());
         String prefix = switch (change.state()) {
             case LANDED -> "Landed: ";
             case FAILED -> "Failed: ";
             default -> "Cancelled: ";
         };
-        String summary = prefix + Objects.requireNonNull(change.verdict()).describeOutcome();
-        return new ChangeExplanation(change, nowMs, null, summary, null, null, null, List.of(), List.of(), List.of());
+        return new ChangeExplanation(
+                change,
+                nowMs,
+                null,
+                prefix + verdict.describeOutcome(),
+                verdict.nextStep(),
+                null,
+                null,
+                null,
+                null,
+                null,
+                List.of(),
+                List.of(),
+                List.of(),
+                timeline.getEntries(),
+                timeline.listBuildNotes(change));
     }
 }

@@ -110,7 +110,6 @@ final class ChangeForecast {
 
     private Node createNode(int index, boolean withTimes) {
         DependencySnapshot.Node node = forecast.getNode(index);
-        LandEstimate estimate = withTimes ? forecast.findEstimate(index) : null;
         return new Node(
                 node.spec().id().value(),
                 node.spec().title(),
@@ -118,7 +117,7 @@ final class ChangeForecast {
                 forecast.getLandProbability(index),
                 node.paths().stream().anyMatch(DependencySnapshot.PathBuild::passed),
                 node.paths().stream().anyMatch(path -> !path.passed()),
-                estimate == null ? null : estimate.resolveAtMs(),
+                withTimes ? forecast.findVerdictTimeMs(index) : null,
                 streamDependencies(index)
                         .filter(selectedSet::get)
                         .map(dependency -> getSpec(dependency).id().value())

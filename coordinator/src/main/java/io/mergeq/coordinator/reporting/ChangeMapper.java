@@ -13,6 +13,7 @@ import io.mergeq.api.ChangeSummary;
 import io.mergeq.api.FailedTestDetail;
 import io.mergeq.api.Hold;
 import io.mergeq.api.JobDetail;
+import io.mergeq.api.NextStep;
 import io.mergeq.api.VerdictDetail;
 import io.mergeq.api.mapping.PassMapper;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
@@ -39,7 +40,9 @@ import io.mergeq.core.state.Run;
 import io.mergeq.core.state.SubmissionView;
 import io.mergeq.git.PullRequestOrigin;
 import io.mergeq.git.submission.AcceptedBranch;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -127,22 +130,34 @@ public record ChangeMapper(int maxListLength) {
                 .toList();
         ChangeSummary summary = toSummary(FinalChangeSummary.fromChange(change));
         return toDetail(
-                summary,
-                outcome.spec(),
-                change.toSubmission(),
-                List.of(),
-                builds,
-                toVerdictDetail(outcome.verdict(), rollbacks));
+                summary, outcome.spec(), change.toSubmission(), List.of(), builds, toVerdictDetail(outcome, rollbacks));
     }
 
-    private static VerdictDetail toVerdictDetail(Verdict verdict, RollbackState rollbacks) {
+    private static VerdictDetail toVerdictDetail(ChangeOutcome outcome, RollbackState rollbacks) {
+        Verdict verdict = outcome.verdict();
         VerdictDetail detail = toVerdictDetail(verdict);
         if (verdict instanceof Verdict.Landed landed && rollbacks.isLossAccepted(landed.mainlineIndex())) {
-            return detail.withLoss("an operator has accepted the loss, so submit the branch again with a new id");
+            return detail.withLoss(
+                    "an operator has accepted the loss, so submit the branch again with a new id",
+                    NextStep.Actor.AUTHOR.createStep("Queue it again, unless the mainline should stay without it."));
         } else if (verdict instanceof Verdict.Landed landed && rollbacks.isLossUnresolved(landed.mainlineIndex())) {
-            return detail.withLoss("an operator must push it again or accept the loss, see 'mergeq status'");
+            return detail.withLoss(
+                    "an operator must push it again or accept the loss, see 'mergeq status'",
+                    NextStep.Actor.OPERATOR.createStep("It returns to the mainline with 'mergeq rollback --push'."));
         }
-        return detail;
+        return detail.withNextStep(VerdictSteps.getNextStep(outcome));
+    }
+
+    /** Returns {@code change} with the finished {@code builds} among its own, in funding order. */
+    ChangeDetail addBuilds(ChangeDetail change, List<BuildRecord> builds, SequenceIndex index) {
+        Map<String, BuildDetail> buildsById = new LinkedHashMap<>();
+        change.builds().forEach(build -> buildsById.put(build.id(), build));
+        builds.stream()
+                .map(build -> toBuildDetail(build, BuildState.FINISHED, index, Map.of()))
+                .forEach(build -> buildsById.put(build.id(), build));
+        return change.withBuilds(buildsById.values().stream()
+                .sorted(Comparator.comparingLong(BuildDetail::fundedAtMs))
+                .toList());
     }
 
     /** Returns null for a simulated change, whose payload no response may reveal. */
@@ -256,6 +271,7 @@ public record ChangeMapper(int maxListLength) {
                     null,
                     null,
                     null,
+                    null,
                     null);
         } else if (verdict instanceof Verdict.Failed failed) {
             return new VerdictDetail(
@@ -268,12 +284,13 @@ public record ChangeMapper(int maxListLength) {
                     formatId(failed.conflictsWith()),
                     failed.conflictCandidates().isEmpty() ? null : formatIds(failed.conflictCandidates()),
                     null,
+                    null,
                     null);
         }
         String actor = ((Verdict.Cancelled) verdict).actor();
         ChangeId successor = ((Verdict.Cancelled) verdict).supersededBy();
         String message = successor == null ? "requested by " + actor : "superseded by " + successor;
-        return new VerdictDetail(message, null, null, null, null, null, null, null, actor, null);
+        return new VerdictDetail(message, null, null, null, null, null, null, null, actor, null, null);
     }
 
     /** A change that waits for its verification is being built like any other, so users do not see that as a hold. */

@@ -14,9 +14,11 @@ final class Forecast {
     private final DependencySnapshot snapshot;
     private final double[] landProbabilities;
     private final List<LandEstimate> estimates;
+    private final long nowMs;
 
     Forecast(DependencySnapshot snapshot, double[] landProbabilities, TimingModel model, long nowMs) {
         this.snapshot = snapshot;
+        this.nowMs = nowMs;
         this.landProbabilities = landProbabilities;
         this.estimates = LandEstimator.estimateLandTimes(snapshot, landProbabilities, model, nowMs);
     }
@@ -40,5 +42,20 @@ final class Forecast {
     @Nullable
     LandEstimate findEstimate(int index) {
         return estimates.isEmpty() ? null : estimates.get(index);
+    }
+
+    /** Returns null if the verdict seems due, because it then waits for a check of the mainline or a push, which have no estimate. */
+    @Nullable
+    Long findVerdictTimeMs(int index) {
+        LandEstimate estimate = findEstimate(index);
+        return estimate == null || estimate.resolveAtMs() <= nowMs ? null : estimate.resolveAtMs();
+    }
+
+    @Nullable
+    Long findLastVerdictTimeMs(List<ChangeId> ids) {
+        return ids.stream()
+                .flatMap(id -> findIndex(id).map(this::findVerdictTimeMs).stream())
+                .max(Long::compare)
+                .orElse(null);
     }
 }

@@ -5,6 +5,7 @@ import io.mergeq.api.Hold;
 import io.mergeq.core.model.BuildKind;
 import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.HoldReason;
 import io.mergeq.core.state.Build;
 import io.mergeq.core.state.GroupRules;
 import io.mergeq.core.state.PendingChange;
@@ -50,12 +51,13 @@ final class GroupWaits {
     }
 
     /** Describes a change that is held as {@link Hold#UNVERIFIED}. Nobody needs to act on that hold. */
-    static WaitStatus describeVerification(PendingChange change) {
+    static WaitStatus describeVerification(QueueView queue, PendingChange change) {
         String cause = " It is outside the queue for now, because " + Hold.UNVERIFIED.getDescription() + ".";
-        return change.listRunningBuildsAndGroups().isEmpty()
+        WaitStatus status = change.listRunningBuildsAndGroups().isEmpty()
                 ? new WaitStatus(WaitReason.BUDGET, "It waits for a build slot." + cause)
                 : new WaitStatus(
                         WaitReason.BUILDING, describeRunningGroup(change).orElse("It is being built.") + cause);
+        return status.withNextStep(HoldWaits.getNextStep(queue, change, HoldReason.UNVERIFIED));
     }
 
     /** Returns a sentence with a leading space, or an empty string unless {@code change} is separated in a queue with groups. */
@@ -70,7 +72,12 @@ final class GroupWaits {
         List<ChangeId> others = group.getSpec().listMemberIds().stream()
                 .filter(id -> !id.equals(change.getId()))
                 .toList();
-        return others.stream().limit(MAX_NAMED_MEMBERS).map(ChangeId::value).collect(Collectors.joining(", "))
-                + (others.size() > MAX_NAMED_MEMBERS ? " and " + (others.size() - MAX_NAMED_MEMBERS) + " more" : "");
+        return formatIds(others, MAX_NAMED_MEMBERS);
+    }
+
+    /** Names the first {@code limit} of {@code ids}, and counts the others. */
+    static String formatIds(List<ChangeId> ids, int limit) {
+        return ids.stream().limit(limit).map(ChangeId::value).collect(Collectors.joining(", "))
+                + (ids.size() > limit ? " and " + (ids.size() - limit) + " more" : "");
     }
 }

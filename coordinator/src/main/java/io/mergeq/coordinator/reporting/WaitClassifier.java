@@ -1,11 +1,13 @@
 package io.mergeq.coordinator.reporting;
 
+import static io.mergeq.api.NextStep.Actor.NOBODY;
+import static io.mergeq.api.NextStep.Actor.OPERATOR;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.mergeq.api.ChangeExplanation.WaitReason;
 import io.mergeq.api.HealthProblem;
-import io.mergeq.api.Hold;
-import io.mergeq.api.mapping.StatusMapper;
+import io.mergeq.api.NextStep;
 import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.health.JobWorkerCheck;
@@ -17,6 +19,7 @@ import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.HoldReason;
 import io.mergeq.core.model.JobStatus;
 import io.mergeq.core.model.LandingPause;
+import io.mergeq.core.model.Priority;
 import io.mergeq.core.model.RequiredJob;
 import io.mergeq.core.model.SessionLimits;
 import io.mergeq.core.model.WorkerSession;
@@ -42,6 +45,9 @@ final class WaitClassifier {
     /** The estimate assumes that a CI job starts within this time. */
     private static final long MAX_USUAL_JOB_START_MS = 30_000;
 
+    private static final NextStep CHECK_STEP =
+            NOBODY.createStep("It fails only if the mainline passes and its own failure repeats.");
+
     private final ClusterHealth health;
     private final InstantSource clock;
 
@@ -66,7 +72,7 @@ final class WaitClassifier {
         }
         // This hold is a normal step under overload, so it must not hide a pause or a problem.
         WaitStatus status = classifyWait(queue, submissions, change, /* hold= */ null);
-        return status.isPredictable() ? GroupWaits.describeVerification(change) : status;
+        return status.isPredictable() ? GroupWaits.describeVerification(queue, change) : status;
     }
 
     private WaitStatus classifyWait(
@@ -76,12 +82,7 @@ final class WaitClassifier {
         Optional<String> rollback = RollbackCheck.findProblem(queue.getMainline(), queue.getName());
         Optional<HealthProblem> hostProblem = health.findProblem(HealthProblem.Kind.CODE_HOST_UNAVAILABLE);
         if (change.isUnconfirmed()) {
-            return new WaitStatus(
-                    WaitReason.HELD,
-                    "Held because " + Hold.UNCONFIRMED.getDescription()
-                            + ". If it should still land, its submitter or an"
-                            + " administrator runs 'mergeq confirm " + change.getId()
-                            + "', and it returns to its order of acceptance. Otherwise cancel it.");
+            return HoldWaits.describeHold(queue, change, HoldReason.UNCONFIRMED);
         } else if (isInOutage(queue, change) && (hold == null ? !hasPassed(change) : hold.isCausedBySuspect())) {
             return new WaitStatus(
                     WaitReason.OUTAGE,
@@ -89,52 +90,47 @@ final class WaitClassifier {
                             + (change.listRunningBuildsAndGroups().isEmpty()
                                     ? "It is built again when they recover."
                                     : "It is being built, and can land if it passes."));
-        } else if (hold == HoldReason.MAINLINE_BROKEN) {
-            return new WaitStatus(
-                    WaitReason.HELD,
-                    "Held because builds fail without this change too. It returns to its order of acceptance when they recover.");
-        } else if (hold == HoldReason.DEFERRED) {
-            return new WaitStatus(
-                    WaitReason.HELD,
-                    "Held because " + Hold.DEFERRED.getDescription()
-                            + ". It enters the queue when slots are spare, or when its turn in the minimum share has come.");
-        } else if (hold == HoldReason.CONTAINED) {
-            return new WaitStatus(
-                    WaitReason.HELD,
-                    "Held because its commits are part of change "
-                            + change.getHoldHistory().awaitedChanges().stream()
-                                    .filter(id -> queue.findUndecidedChange(id) != null)
-                                    .findFirst()
-                                    .orElseThrow()
-                            + ". It fails as empty_diff if that change lands, and is built otherwise.");
         } else if (hold != null) {
-            return new WaitStatus(
-                    WaitReason.HELD,
-                    "Held because " + StatusMapper.convertEnum(hold, Hold.class).getDescription()
-                            + ". On release it "
-                            + (change.getPosition().isDisplaced()
-                                    ? "returns to its order of acceptance"
-                                    : "re-enters at the end of the queue")
-                            + " and needs new builds.");
+            return HoldWaits.describeHold(queue, change, hold);
         } else if (rollback.isPresent()) {
-            return new WaitStatus(WaitReason.REMOTE_ERROR, "Waiting for an operator: " + rollback.get() + ".");
+            return new WaitStatus(WaitReason.REMOTE_ERROR, "Waiting for an operator: " + rollback.get() + ".")
+                    .withNextStep(OPERATOR.createStep("Landing continues once the rollback is resolved."));
         } else if (remoteError != null
                 && FailureIsolation.findIsolatedChange(remoteError).isEmpty()) {
             return new WaitStatus(WaitReason.REMOTE_ERROR, "Nothing lands while the git remote fails: " + remoteError);
         } else if (remoteError != null && isBlockedByIsolatedChange(queue, change, remoteError)) {
-            return new WaitStatus(WaitReason.REMOTE_ERROR, "A build passed, but " + remoteError);
+            return new WaitStatus(WaitReason.REMOTE_ERROR, "A build passed, but " + remoteError)
+                    .withNextStep(
+                            NOBODY.createStep(
+                                    "mergeq repeats the push. The refused change fails if it proves to be the cause, and otherwise lands once the remote accepts it."));
         } else if (queue.getMainline().isLanding(change.getId())) {
             return new WaitStatus(WaitReason.LANDING, "It is being pushed to the mainline.");
         } else if (pause != null && queue.isLandingPausedFor(change)) {
             return new WaitStatus(
-                    WaitReason.PAUSED, "Builds continue, but " + pause.actor() + " paused landing: " + pause.reason());
+                            WaitReason.PAUSED,
+                            "Builds continue, but " + pause.actor() + " paused landing: " + pause.reason())
+                    .withStepDetails(
+                            pause.allowUrgent()
+                                    ? "Urgent changes still land, so an administrator can also mark it urgent."
+                                    : "");
         } else if (hostProblem.isPresent()) {
             return new WaitStatus(
                     WaitReason.REMOTE_ERROR,
                     "Builds continue, but landing needs the code host, and "
                             + hostProblem.get().message());
         }
-        return classifyBuilds(queue, submissions, change);
+        WaitStatus status = classifyBuilds(queue, submissions, change);
+        return status.withStepDetails(describeDelay(change, status.reason()));
+    }
+
+    /** Returns a sentence on why {@code change} waits longer for {@code reason} than others do, or an empty string. */
+    private static String describeDelay(PendingChange change, WaitReason reason) {
+        if (reason == WaitReason.BUDGET && change.getSpec().priority() == Priority.LOW && !change.isUrgent()) {
+            return "It has a low priority, so other changes may go first.";
+        }
+        return reason == WaitReason.BUILDING && change.getRequiredPassCount() > 1
+                ? "It needs " + change.getRequiredPassCount() + " passed builds, to rule out an intermittent defect."
+                : "";
     }
 
     private static boolean hasPassed(PendingChange change) {
@@ -183,8 +179,9 @@ final class WaitClassifier {
             return new WaitStatus(WaitReason.LANDING, "A build passed. It lands with the next push.");
         } else if (VerdictRules.isCheckDue(change)) {
             return new WaitStatus(
-                    WaitReason.OUTAGE,
-                    "A build passed. A check will show whether it is the fix, or must follow earlier held changes.");
+                            WaitReason.OUTAGE,
+                            "A build passed. A check will show whether it is the fix, or must follow earlier held changes.")
+                    .withNextStep(NOBODY.createStep("It lands after that check, or else behind those changes."));
         } else if (dependencyCount > 0 && VerdictRules.findEligiblePass(change) != null) {
             return new WaitStatus(WaitReason.DEPENDENCIES, "A build passed. It waits for " + dependencies + ".");
         } else if (passedGroup.isPresent()) {
@@ -217,10 +214,15 @@ final class WaitClassifier {
                             .getSpec()
                             .fundedAtMs();
             return new WaitStatus(
-                    WaitReason.BUILDING,
-                    (usesTeamCi ? "It waits for the team's CI to start its run." : "It waits for a CI job to start.")
-                            + suffix,
-                    waitMs < MAX_USUAL_JOB_START_MS);
+                            WaitReason.BUILDING,
+                            (usesTeamCi
+                                            ? "It waits for the team's CI to start its run."
+                                            : "It waits for a CI job to start.")
+                                    + suffix,
+                            waitMs < MAX_USUAL_JOB_START_MS)
+                    .withNextStep(
+                            NOBODY.createStep(
+                                    "The CI starts the build when it has a free machine. If it never does, an operator should check the CI."));
         } else if (runningCount > 0 && !hasLiveBuild) {
             return new WaitStatus(
                     WaitReason.BUILDING,
@@ -251,18 +253,23 @@ final class WaitClassifier {
             return new WaitStatus(WaitReason.NO_CAPACITY, "No build can start: " + describeMissingWorker(ledger) + ".");
         } else if (change.isFailureDeferred()) {
             return new WaitStatus(
-                    WaitReason.BUILDING,
-                    "Its builds failed. A build of the mainline alone will show whether the change is at fault.");
+                            WaitReason.BUILDING,
+                            "Its builds failed. A build of the mainline alone will show whether the change is at fault.")
+                    .withNextStep(CHECK_STEP);
         } else if (FailureEvidence.isAwaitingCheck(queue, change)) {
             return new WaitStatus(
-                    WaitReason.BUILDING,
-                    "A build failed. A build of the mainline alone is running, to show whether the change is at fault."
-                            + suffix);
+                            WaitReason.BUILDING,
+                            "A build failed. A build of the mainline alone is running, to show whether the change is at fault."
+                                    + suffix)
+                    .withNextStep(CHECK_STEP);
         } else if (ledger.countChargedSlots() >= queue.getSettings().maxSlots()) {
             return new WaitStatus(
-                    WaitReason.BUDGET,
-                    "It waits for a build slot, because the queue uses its max_slots of "
-                            + queue.getSettings().maxSlots() + "." + suffix);
+                            WaitReason.BUDGET,
+                            "It waits for a build slot, because the queue uses its max_slots of "
+                                    + queue.getSettings().maxSlots() + "." + suffix)
+                    .withNextStep(
+                            NOBODY.createStep(
+                                    "It is built when other builds of its queue have ended. An administrator can raise that limit with 'mergeq queue set'."));
         } else if (ledger.getFreeSlotCount() == 0) {
             return new WaitStatus(WaitReason.BUDGET, "It waits for a build slot." + suffix);
         } else if (dependencyCount > 0) {

@@ -19,7 +19,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The event log, a permanent copy of its control events, and each build's queue. One thread appends; any thread reads. Expiry depends only
+ * The event log, a permanent copy of its control events, an index by change, and each build's queue. One thread appends; any thread reads. Expiry depends only
  * on the event count, so replicas agree on it no matter when each deletes its expired rows.
  */
 final class EventTable {
@@ -53,6 +53,9 @@ final class EventTable {
             rows.add(Map.entry(HistoryKeys.EVENTS.createKey(sequence), value));
             if (event instanceof QueueEvent.ControlApplied) {
                 rows.add(Map.entry(HistoryKeys.CONTROL_EVENTS.createKey(sequence), value));
+            }
+            for (ChangeId id : ChangeEventIndex.listChanges(event)) {
+                rows.add(Map.entry(HistoryKeys.getChangeEvents(id).createKey(sequence), new byte[0]));
             }
             QueueName removed = findRemovedQueue(event);
             if (removed != null) {
@@ -132,6 +135,19 @@ final class EventTable {
                 sequences,
                 limit,
                 sequence -> decodeEvent(sequence, Objects.requireNonNull(store.findValue(keys.createKey(sequence)))));
+    }
+
+    /** The index keeps the rows of expired and of truncated events, and a later event may have the sequence of a truncated one. */
+    List<LoggedEvent> listChangeEvents(ChangeId id, int limit) {
+        List<LoggedEvent> events = new ArrayList<>();
+        for (long sequence : HistoryKeys.getChangeEvents(id).scanNumbersDescending(store, lastSequence + 1, limit)) {
+            byte[] row = sequence < getFirstSequence() ? null : store.findValue(HistoryKeys.EVENTS.createKey(sequence));
+            if (row != null) {
+                events.add(decodeEvent(sequence, row));
+            }
+        }
+        events.removeIf(logged -> !ChangeEventIndex.listChanges(logged.event()).contains(id));
+        return events;
     }
 
     /** Deletes the rows that had expired when the log held {@code eventCount} events. */

@@ -54,6 +54,11 @@ final class HistoryKeys {
         return new HistoryKeys("d" + encodeName(queue.value()));
     }
 
+    /** Returns the keys of the events that {@link ChangeEventIndex} lists under the change {@code id}. Their values are empty. */
+    static HistoryKeys getChangeEvents(ChangeId id) {
+        return new HistoryKeys("h" + encodeName(id.value()));
+    }
+
     /** Returns the authors in the filter indexes of all queues, with one or two seeks for each. */
     static List<String> scanAuthors(KeyValueStore store) {
         Set<String> authors = new LinkedHashSet<>();

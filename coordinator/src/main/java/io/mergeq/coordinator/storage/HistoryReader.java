@@ -105,6 +105,9 @@ public interface HistoryReader extends SequenceIndex {
     /** Lists the uses of operator controls, newest first, from {@code cursor} or else from the newest. */
     Page<LoggedEvent> listControlEvents(@Nullable Long cursor, int limit);
 
+    /** Lists the latest retained holds, releases, urgencies and failed groups of the change {@code id}, newest first. */
+    List<LoggedEvent> listChangeEvents(ChangeId id, int limit);
+
     EventCursors getEventCursors();
 
     /** Returns whether the user of the session {@code sessionId} has signed out. */

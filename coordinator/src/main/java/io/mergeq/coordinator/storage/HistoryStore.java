@@ -160,6 +160,12 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
     }
 
     @Override
+    public List<LoggedEvent> listChangeEvents(ChangeId id, int limit) {
+        requireAtLeast("limit", limit, 1);
+        return readTables(() -> events.listChangeEvents(id, limit));
+    }
+
+    @Override
     public EventCursors getEventCursors() {
         return eventCursors;
     }

@@ -82,6 +82,11 @@ public record QueueHistory(HistoryReader cluster, QueueName queue) implements Hi
     }
 
     @Override
+    public List<LoggedEvent> listChangeEvents(ChangeId id, int limit) {
+        return cluster.listChangeEvents(id, limit);
+    }
+
+    @Override
     public EventCursors getEventCursors() {
         return cluster.getEventCursors();
     }

@@ -41,7 +41,8 @@ class ConfirmationRoutesTest {
     @Test
     void statusAndExplanationNameTheHoldAndItsCommand() {
         assertThat(alice.getQueueSummary().unconfirmedCount()).isEqualTo(3);
-        assertThat(alice.explainChange("a1", Duration.ZERO).summary()).contains("mergeq confirm a1");
+        assertThat(alice.explainChange("a1", Duration.ZERO).nextStep().text())
+                .contains("The author should act.", "mergeq confirm a1");
     }
 
     @Test

@@ -101,7 +101,12 @@ class ExplanationRoutesTest {
                 new Command.FinishBuild(new BuildId(++buildCount), SESSION, BuildReport.of(BuildResult.PASSED)));
 
         assertThat(explainChange("b").waitReason()).isEqualTo(WaitReason.DEPENDENCIES);
-        assertThat(explainChange("b").estimate()).isNull();
+        ChangeExplanation explanation = explainChange("b");
+        assertThat(Stream.concat(
+                        Stream.ofNullable(explanation.estimate()).map(ChangeExplanation.Estimate::landAtMs),
+                        Stream.ofNullable(
+                                explanation.blockingChain().get(0).change().resolveAtMs())))
+                .allMatch(timeMs -> timeMs > explanation.timeMs());
     }
 
     @Test

@@ -3,12 +3,15 @@ package io.mergeq.coordinator.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeOutcome;
 import io.mergeq.core.model.FinalState;
 import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RulesVersion;
 import io.mergeq.core.model.Verdict;
 import io.mergeq.protocol.storage.CommandBatch;
 import java.nio.file.Path;
@@ -107,6 +110,33 @@ class HistoryReaderTest {
                             new QueueEvent.ControlApplied(new Control.ResumeLanding("admin")),
                             new QueueEvent.ControlApplied(new Control.PauseLanding("release", "admin", false)));
             assertThat(oldestPage.nextCursor()).isNull();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void listsTheEventsOfOneChangeUntilTheyExpire(StoreBackend backend) throws Exception {
+        try (QueueStore store = backend.openStore(directory, 10)) {
+            SampleLog.applyEntries(store, SampleLog.createEntries(3));
+            ChangeId id = SampleLog.createId(3);
+            Control mark = new Control.SetChangeUrgent(id, true, "admin");
+            Control clear = new Control.SetChangeUrgent(id, false, "admin");
+            SampleLog.applyEntries(
+                    store,
+                    List.of(new CommandBatch(
+                            100_000, List.of(new Command.RaiseRulesVersion(RulesVersion.LATEST), mark, clear))));
+            HistoryReader history = store.getHistory();
+
+            assertThat(history.listChangeEvents(id, 2))
+                    .extracting(LoggedEvent::event)
+                    .containsExactly(new QueueEvent.ControlApplied(clear), new QueueEvent.ControlApplied(mark));
+            assertThat(history.listChangeEvents(new ChangeId("c"), 5)).isEmpty();
+
+            for (int budget = 100; budget < 110; budget++) {
+                SampleLog.applyEntries(
+                        store, List.of(new CommandBatch(100_000, List.of(new Control.SetBudget(budget, "admin")))));
+            }
+            assertThat(history.listChangeEvents(id, 5)).isEmpty();
         }
     }
 

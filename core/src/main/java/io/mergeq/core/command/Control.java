@@ -217,6 +217,9 @@ public sealed interface Control extends Command.OperatorCommand {
     }
 
     record SetChangeUrgent(ChangeId change, boolean urgent, String actor) implements Control {
+        /** The actor of an urgency that the state machine clears. No user may have this name. */
+        public static final String SYSTEM_ACTOR = "(mergeq)";
+
         @Override
         public String getSettingName() {
             return "the urgency of change " + change;

@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 @Internal
 public final class MoveManager {
-    /** The actor of an urgency that the state machine clears. No user may have this name. */
-    private static final String SYSTEM_ACTOR = "(mergeq)";
-
     private final QueueState state;
     private final BuildManager builds;
 
@@ -110,7 +107,7 @@ public final class MoveManager {
             if (change.urgent) {
                 setUrgent(change, false);
                 state.events.add(new QueueEvent.ControlApplied(
-                        new Control.SetChangeUrgent(change.getId(), false, SYSTEM_ACTOR)));
+                        new Control.SetChangeUrgent(change.getId(), false, Control.SetChangeUrgent.SYSTEM_ACTOR)));
             }
             worklist.addAll(change.pendingChildren);
         }

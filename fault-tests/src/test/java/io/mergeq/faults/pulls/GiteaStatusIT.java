@@ -77,7 +77,8 @@ class GiteaStatusIT {
         Files.writeString(faultFile, "exit 1");
         TestPullRequest pullRequest = openPullRequest("outage", Map.of("m1/file", "text"))
                 .enterQueue()
-                .expectStatus("Queued. Held because builds fail without this change too.");
+                .expectStatus(
+                        "Queued. Held because builds fail without this change too. An operator should act, not the author.");
 
         Files.writeString(faultFile, "");
 
@@ -134,7 +135,10 @@ class GiteaStatusIT {
         Files.writeString(faultFile, "echo m3/pair.right:12: error: undefined");
         openPullRequest("left", Map.of("m3/pair.left", "text")).enterQueue().expectMerged();
 
-        openPullRequest("right", Map.of("m3/pair.right", "text")).enterQueue().expectFailed("    m3/pair.right:12\n");
+        openPullRequest("right", Map.of("m3/pair.right", "text"))
+                .enterQueue()
+                .expectFailed("    m3/pair.right:12\n")
+                .expectFailed("The author should act.");
     }
 
     @Test

@@ -124,16 +124,18 @@ public final class LandEstimator {
         return Math.max(nowMs, startMs + attemptCount * sampleDurationMs(node, index));
     }
 
+    /** A failure that has been detected still needs a confirming build, which starts at about the end of the failed one. */
     private long sampleFailure(Node node, int index) {
-        long failedAtMs = nowMs;
-        if (!node.hasFailedBuild() || isLikely(landProbabilities[index])) {
-            long startMs = node.paths().isEmpty()
-                    ? getFundingTimeMs(node)
-                    : node.paths().get(0).fundedAtMs();
-            failedAtMs = Math.max(nowMs, startMs + sampleDurationMs(node, index));
+        Long lastFailureAtMs = node.lastFailureAtMs();
+        if (lastFailureAtMs != null && !isLikely(landProbabilities[index])) {
+            detectedAtMs[index] = nowMs;
+            return lastFailureAtMs + durations[index].sampleValueMs(Math.max(0, nowMs - lastFailureAtMs), random);
         }
-        detectedAtMs[index] = failedAtMs;
-        return failedAtMs;
+        long startMs = node.paths().isEmpty()
+                ? getFundingTimeMs(node)
+                : node.paths().get(0).fundedAtMs();
+        detectedAtMs[index] = Math.max(nowMs, startMs + sampleDurationMs(node, index));
+        return detectedAtMs[index];
     }
 
     private long sampleDurationMs(Node node, int index) {

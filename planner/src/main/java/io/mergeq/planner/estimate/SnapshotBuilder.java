@@ -98,7 +98,8 @@ final class SnapshotBuilder {
         List<PendingChange> dependencies = selection.dependencies();
         List<Build> builds = new ArrayList<>();
         Long durationMs = null;
-        boolean hasFailedBuild = false;
+        Long lastFailureAtMs = null;
+        boolean hasRequiredPasses = VerdictRules.findEligiblePass(change) != null;
         for (Build build : change.getConclusiveBuilds()) {
             long finishedAtMs =
                     Objects.requireNonNull(build.getRecord().completion()).finishedAtMs();
@@ -106,9 +107,11 @@ final class SnapshotBuilder {
                 if (!build.getSpec().skipsTargets()) {
                     durationMs = finishedAtMs - build.getSpec().fundedAtMs();
                 }
-                builds.add(build);
+                if (hasRequiredPasses) {
+                    builds.add(build);
+                }
             } else {
-                hasFailedBuild = true;
+                lastFailureAtMs = finishedAtMs;
             }
         }
         change.getGroups().stream()
@@ -130,7 +133,7 @@ final class SnapshotBuilder {
                 || dependencyIndexes.size() < dependencies.size()
                 || dependencyIndexes.stream().anyMatch(index -> nodes.get(index).truncated());
         return new Node(
-                change.getSpec(), dependencyIndexes, paths, backlogCount, durationMs, hasFailedBuild, truncated);
+                change.getSpec(), dependencyIndexes, paths, backlogCount, durationMs, lastFailureAtMs, truncated);
     }
 
     private List<Integer> getIndexes(Stream<PendingChange> changes) {

@@ -2,6 +2,7 @@ package io.mergeq.planner.grouping;
 
 import io.mergeq.core.command.Command;
 import io.mergeq.core.model.ChangeId;
+import io.mergeq.planner.inference.ConflictEstimate;
 import java.util.List;
 import java.util.Map;
 
@@ -24,7 +25,10 @@ final class ConflictPartners {
                         .sorted(Map.Entry.<ChangeId, Double>comparingByValue().reversed())
                         .limit(MAX_CANDIDATE_COUNT)
                         .toList();
-        return !partners.isEmpty() && partners.get(0).getValue() > MIN_NAMING_PROBABILITY
+        if (partners.stream().mapToDouble(Map.Entry::getValue).sum() < ConflictEstimate.MIN_CONFLICT_PROBABILITY) {
+            return new Command.FailChange(change.spec.id(), null, List.of());
+        }
+        return partners.get(0).getValue() > MIN_NAMING_PROBABILITY
                 ? new Command.FailChange(change.spec.id(), partners.get(0).getKey(), List.of())
                 : new Command.FailChange(
                         change.spec.id(),

@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param candidates otherwise the likeliest ones, in that order; empty if a conflict is unlikely
  */
 public record ConflictEstimate(@Nullable ChangeId conflictsWith, List<ChangeId> candidates) {
+    /** With this minimum, half of the changes that get candidates have a conflict. See {@code journal/next-steps.md}. */
+    public static final double MIN_CONFLICT_PROBABILITY = 0.3;
+
     static final ConflictEstimate NONE = new ConflictEstimate(null, List.of());
 
     private static final int MAX_CANDIDATE_COUNT = 5;
     private static final double MIN_NAMING_PROBABILITY = 0.95;
-    private static final double MIN_LISTING_PROBABILITY = 0.02;
 
     /** Creates the estimate for a change that has a conflict with {@code conflictProbability}. */
     static ConflictEstimate of(Map<ChangeBelief, Double> partnerOdds, double conflictProbability) {
@@ -33,7 +35,7 @@ public record ConflictEstimate(@Nullable ChangeId conflictsWith, List<ChangeId> 
                         .reversed())
                 .limit(MAX_CANDIDATE_COUNT)
                 .toList();
-        if (ranked.isEmpty() || conflictProbability < MIN_LISTING_PROBABILITY) {
+        if (ranked.isEmpty() || conflictProbability < MIN_CONFLICT_PROBABILITY) {
             return NONE;
         }
         double bestOdds = oddsByPartner.getOrDefault(ranked.get(0), 0.0);

@@ -58,6 +58,16 @@ class LandEstimatorTest {
     }
 
     @Test
+    void passedChangeWaitsForTheConfirmationOfItsDependencysFailure() {
+        long failedAtMs = 300;
+        Node failed = new Node(createSpec(FAILING_ID), List.of(), List.of(), 0, null, failedAtMs, false);
+
+        assertThat(estimateLandTimeMs(
+                        MODEL, failed, createNode("sound", List.of(0), 0, new PathBuild(0, true, List.of(0)))))
+                .isEqualTo(failedAtMs + 1_000);
+    }
+
+    @Test
     void usesOnlyTheLatestDurations() {
         List<OutcomeSample> samples = new ArrayList<>(
                 Collections.nCopies(3 * TimingModel.SAMPLE_COUNT, new OutcomeSample(true, 1, 1_000L, 0)));
@@ -93,7 +103,7 @@ class LandEstimatorTest {
     }
 
     private static Node createNode(String id, List<Integer> dependencies, int backlogCount, PathBuild... paths) {
-        return new Node(createSpec(id), dependencies, List.of(paths), backlogCount, null, false, false);
+        return new Node(createSpec(id), dependencies, List.of(paths), backlogCount, null, null, false);
     }
 
     private static long estimateLandTimeMs(TimingModel model, Node... nodes) {

@@ -72,6 +72,23 @@ class OutcomeModelTest {
     }
 
     @Test
+    void namesNoCandidateWhileAnOwnDefectIsFarLikelierThanAConflict() {
+        queue.submitChange("dependency", "t");
+        queue.submitChange("head", "t");
+        queue.finishBuild(queue.fundBuild("dependency", SPECULATIVE), PASSED);
+        for (int attempt = 0; attempt < 3; attempt++) {
+            queue.finishBuild(queue.fundBuild("head", SPECULATIVE), FAILED, "t");
+        }
+
+        queue.runRound();
+
+        assertThat(queue.findVerdict("head"))
+                .isInstanceOfSatisfying(
+                        Verdict.Failed.class,
+                        verdict -> assertThat(verdict.conflictCandidates()).isEmpty());
+    }
+
+    @Test
     void passesOverrideEarlierFailuresOnceAnIntermittentDefectIsUnlikely() {
         queue.makeBusy();
         queue.submitChange("dependency", "u");
