@@ -101,6 +101,23 @@ class Record:
     # The refs that were ever pushed under refs/mergeq/changes/, by commit id, and those that exist after the run.
     pins: dict[str, list[str]] = field(default_factory=dict)
     remaining_pins: list[str] = field(default_factory=list)
+    # Only the scenarios with several queues have the remaining fields. Their executions have build, files, start, end,
+    # exit_status, passed_targets, and trees, the id of each target's tree.
+    # By queue: the id_prefix of its changes, its pushes (time, old, new), and its mainline, oldest first (commit,
+    # parents, trailers, and the object ids of its trees and files by path).
+    queues: dict[str, Json] = field(default_factory=dict)
+    budget: int = 0
+    # The pull requests: queue, number, kind, edits (the content by path, or None for a deletion), the expected outcome
+    # ("landed", "failed", "open", or "one_of_two" with the same rivalry), and the final is_merged, has_label and
+    # comment_count.
+    proposals: list[Json] = field(default_factory=list)
+    # run, queue, commit, parents, start (its push) and end (before its last status) of each run on the team's CI.
+    ci_runs: list[Json] = field(default_factory=list)
+    remaining_build_branches: list[str] = field(default_factory=list)
+    # queue, hook and time of each push of a group during which the leader failed.
+    interrupted_pushes: list[Json] = field(default_factory=list)
+    # start and end of each period that a restore of the code host discarded, and the queues that lost pushes.
+    host_restores: list[Json] = field(default_factory=list)
 
 
 def has_incident(queue: Json) -> bool:

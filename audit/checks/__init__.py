@@ -16,6 +16,7 @@ from audit.checks import (
     lists,
     membership,
     pull_requests,
+    queues,
     quorum,
     reads,
     repository,
@@ -28,7 +29,7 @@ from audit.checks import (
     writes,
 )
 from audit.checks.history import History
-from audit.checks.promises import Promise
+from audit.checks.promises import Cases, Promise
 from audit.record import Record
 
 MODULES = [
@@ -66,14 +67,17 @@ class Result:
     violations: list[str] = field(default_factory=list)
 
 
-def check_record(record: Record) -> dict[Promise, Result]:
+def check_single_queue(record: Record) -> Cases:
     history = History(record)
-    results = {promise: Result() for promise in Promise}
     for check in (check for module in MODULES for check in module.CHECKS):
-        if record.merges and check in LIVE_MODE_CHECKS:
-            continue
-        for promise, is_satisfied, evidence in check(history):
-            results[promise].case_count += 1
-            if not is_satisfied:
-                results[promise].violations.append(str(evidence))
+        if not (record.merges and check in LIVE_MODE_CHECKS):
+            yield from check(history)
+
+
+def check_record(record: Record) -> dict[Promise, Result]:
+    results = {promise: Result() for promise in Promise}
+    for promise, is_satisfied, evidence in (queues.check_queues if record.queues else check_single_queue)(record):
+        results[promise].case_count += 1
+        if not is_satisfied:
+            results[promise].violations.append(str(evidence))
     return results

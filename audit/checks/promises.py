@@ -96,6 +96,10 @@ class Promise(Enum):
     RESTORE_CONFIRMATION = "recovery: a restored change gets no build and is not pushed until it is confirmed"
     RESTORE_CURSOR = "recovery: exactly the cursors of the period that a restore discarded get cursor_expired"
     MIRROR_REPAIR = "recovery: a node repairs its damaged git mirror"
+    WHOLE_GROUP = "groups: the members land in one push, name their build, and only the last is marked as tested"
+    CI_BRANCH = "team-ci: a run is pushed once, with one commit on its queue's mainline, and its branch is deleted"
+    CI_APPROVAL = "team-ci: only approved pull requests are built"
+    OWN_QUEUE = "queues: a pull request is built and lands only in the queue of its base branch"
     LIVENESS = "recovery: no node exits by itself, and the queue empties after the faults"
 
 

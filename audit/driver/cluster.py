@@ -44,6 +44,10 @@ class Cluster:
             raise RuntimeError(f"{result.args} exited with {result.returncode}: {result.stderr}")
         return result.stdout
 
+    def run_client_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+        """Runs the command as the administrator."""
+        return self.run_command(*arguments, "--config", self.directory / "client.yaml")
+
     def run_cluster_command(self, *arguments: object) -> str:
         return self.run_checked_command("cluster", *arguments, "--data-dir", self.directory)
 

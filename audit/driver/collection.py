@@ -25,13 +25,13 @@ def wait_for_idle_queue(context: Context) -> None:
         context.record.liveness_errors.append(f"not idle after {IDLE_TIMEOUT_S} s: {context.client.read_queue()}")
 
 
-def read_event_log(client: Client, node: int) -> list[Json]:
+def read_event_log(client: Client, node: int, filters: str) -> list[Json]:
     events: list[Json] = []
     cursor = 0
 
     def read_page() -> bool:
         nonlocal cursor
-        page = client.send_unrecorded(node, f"/v1/events?cursor={cursor}&limit=10000")[1]
+        page = client.send_unrecorded(node, f"/v1/events?cursor={cursor}&limit=10000{filters}")[1]
         events.extend(page.get("events", []))
         cursor = page.get("next_cursor", cursor)
         return page.get("events") == []
@@ -40,11 +40,11 @@ def read_event_log(client: Client, node: int) -> list[Json]:
     return events
 
 
-def read_changes(client: Client) -> dict[str, Json]:
+def read_changes(client: Client, filters: str = "") -> dict[str, Json]:
     changes = {}
     query = ""
     while True:
-        page = client.send_with_retries("list", f"/v1/changes?limit=200{query}")["response"]
+        page = client.send_with_retries("list", f"/v1/changes?limit=200{filters}{query}")["response"]
         for change in (summary["id"] for summary in page["changes"]):
             changes[change] = client.send_with_retries("read_change", f"/v1/changes/{change}", None, change)["response"]
         if "next_cursor" not in page:
@@ -58,11 +58,17 @@ def read_activity(data_directory: Path) -> list[Json]:
     return [json.loads(line) for path in paths for line in path.read_text().splitlines()]
 
 
-def read_execution(path: Path) -> Json:
+def read_execution_values(path: Path) -> dict[str, list[str]]:
+    """Groups the lines that a build command wrote by their first word."""
     values = defaultdict(list)
     for line in path.read_text().splitlines():
         key, _, value = line.partition(" ")
         values[key].append(value)
+    return values
+
+
+def read_execution(path: Path) -> Json:
+    values = read_execution_values(path)
     return {
         "build": path.stem,
         "job": "".join(values["job"]),
@@ -103,15 +109,21 @@ def collect_final_state(context: Context) -> None:
     record.changes = read_changes(client)
     if record.mode == "git":
         collect_git_state(context)
+    collect_node_logs(context)
+    record.final_queue = client.read_queue()
+
+
+def collect_node_logs(context: Context) -> None:
+    record = context.record
     for path in sorted(context.cluster.log_directory.iterdir()):
         name, lines = path.stem, path.read_text(errors="replace").splitlines()
         record.logged_errors += [f"{name}: {line}" for line in lines if "Z ERROR " in line]
         if name.startswith(("worker", "job")):
             record.activity[name] = read_activity(context.cluster.directory / name / "data")
-    record.final_queue = client.read_queue()
 
 
 def collect_event_logs(context: Context) -> None:
     """Runs after the subscribers have stopped, so that the logs have every event that they received."""
-    logs = [read_event_log(context.client, node) for node in range(len(context.client.addresses))]
+    filters = "&queue=*" if context.record.queues else ""
+    logs = [read_event_log(context.client, node, filters) for node in range(len(context.client.addresses))]
     context.record.event_logs = [events[: len(logs[0])] for events in logs]

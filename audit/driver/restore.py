@@ -25,9 +25,7 @@ def create_backups(context: Context, random: Random) -> None:
     """Writes every backup to one file, which a failed attempt must leave intact."""
     while not context.load_ended.wait(random.uniform(1, 4)):
         start = time.time()
-        result = context.cluster.run_command(
-            "backup", context.directory / "backup.zip", "--config", context.cluster.directory / "client.yaml"
-        )
+        result = context.cluster.run_client_command("backup", context.directory / "backup.zip")
         context.record.backups.append({"start": start, "end": time.time(), "exit_status": result.returncode})
 
 

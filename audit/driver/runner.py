@@ -1,6 +1,7 @@
 """One run: starts a cluster, runs a scenario's clients and faults, and writes the record."""
 
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
@@ -17,6 +18,8 @@ from audit.driver.coordinator_faults import wait_for_coordinators
 from audit.driver.gitea import Gitea
 from audit.driver.network import Network, create_routes
 from audit.driver.pull_requests import KINDS
+from audit.driver.queues.collection import collect_queue_states
+from audit.driver.queues.team_ci import run_team_ci
 from audit.driver.remote import Remote
 from audit.driver.restore import (
     confirm_changes,
@@ -113,6 +116,19 @@ def run_with_restore(context: Context, options: Options, scenario: Scenario) -> 
         collect_final_state(context)
 
 
+def run_phases(context: Context, options: Options, scenario: Scenario) -> None:
+    context.record.budget = BUDGETS[options.mode]
+    with ThreadPoolExecutor(1) as executor:
+        team_ci = executor.submit(run_team_ci, context)
+        try:
+            for index, run_phase in enumerate(scenario.phases):
+                run_phase(context, Random(f"{options.seed}:{index}"))
+            collect_queue_states(context)
+        finally:
+            context.run_ended.set()
+    team_ci.result()
+
+
 def run_cluster(options: Options, scenario: Scenario, record: Record) -> None:
     first_port = options.base_port and options.base_port + 2 * scenario.coordinator_count
     with ExitStack() as stack:
@@ -129,6 +145,7 @@ def run_cluster(options: Options, scenario: Scenario, record: Record) -> None:
         cluster.start_nodes(*cluster.coordinators, *WORKERS)
         wait_for_coordinators(context)
         run_epochs = run_with_restore if create_backups in scenario.extra_tasks else run_single_epoch
+        run_epochs = run_phases if scenario.phases else run_epochs
         run_epochs(context, options, scenario)
         collect_event_logs(context)
 

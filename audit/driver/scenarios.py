@@ -18,6 +18,17 @@ from audit.driver.membership_faults import DEAD_COORDINATOR_FAULTS, MEMBERSHIP_C
 from audit.driver.mirror_faults import COORDINATOR_MIRROR_FAULTS, WORKER_MIRROR_FAULTS
 from audit.driver.network_faults import COORDINATOR_PARTITIONS, WORKER_PARTITIONS
 from audit.driver.pull_requests import open_pull_requests, pause_code_host
+from audit.driver.queues.faults import GROUP_PUSH_FAULTS
+from audit.driver.queues.phases import (
+    HOST_RESTORE_PHASES,
+    Phase,
+    add_queues,
+    create_fault_phase,
+    create_further_repository,
+    restore_cluster,
+    run_authors,
+    upgrade_with_pull_requests,
+)
 from audit.driver.remote_faults import REMOTE_FAULTS
 from audit.driver.required_jobs import (
     configure_required_jobs,
@@ -62,6 +73,24 @@ class Scenario:
     configure_cluster: Callable[[Context], None] | None = None
     # Tasks that run until the queue is idle.
     services: Sequence[Task] = ()
+    # The steps of a scenario with several queues, which replace its clients and faults.
+    phases: Sequence[Phase] = ()
+
+
+def create_queue_scenarios() -> dict[str, Scenario]:
+    create_scenario = partial(Scenario, [], {}, has_code_host=True, configure_cluster=create_further_repository)
+    crashes = create_fault_phase(coordinators=[*COORDINATOR_FAULTS, *GROUP_PUSH_FAULTS], workers=WORKER_FAULTS)
+    partitions = create_fault_phase(coordinators=COORDINATOR_PARTITIONS, workers=WORKER_PARTITIONS)
+    failovers = create_fault_phase(coordinators=GROUP_PUSH_FAULTS)
+    return {
+        "queues-crashes": create_scenario(phases=[add_queues, crashes]),
+        "queues-partitions": create_scenario(phases=[add_queues, partitions], has_proxies=True),
+        "queues-rollback": create_scenario(phases=[add_queues, *HOST_RESTORE_PHASES * 2, run_authors]),
+        "queues-upgrade-restore": create_scenario(
+            phases=[upgrade_with_pull_requests, add_queues, run_authors, restore_cluster, failovers],
+            previous_release=max(RELEASE_COMMITS),
+        ),
+    }
 
 
 def create_scenarios(mode: str) -> dict[str, Scenario]:
@@ -151,6 +180,7 @@ def create_scenarios(mode: str) -> dict[str, Scenario]:
         ),
     }
     if mode == "git":
+        scenarios |= create_queue_scenarios()
         scenarios["pull-requests"] = Scenario(
             [*COMMON_CLIENTS, *[open_pull_requests] * 4],
             {"coordinators": LEADER_FAULTS, "remote": [pause_code_host]},

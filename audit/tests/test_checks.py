@@ -27,6 +27,7 @@ from audit.tests.mutations import (
     fund_build,
     insert_event,
 )
+from audit.tests.queue_record import QUEUE_RECORD_MUTATIONS, create_queue_record
 
 
 def repeat_execution(record: Record) -> None:
@@ -339,6 +340,7 @@ MUTATIONS_BY_FACTORY = {
     create_record: MUTATIONS,
     create_connected_record: CONNECTED_RECORD_MUTATIONS,
     create_jobs_record: JOBS_RECORD_MUTATIONS,
+    create_queue_record: QUEUE_RECORD_MUTATIONS,
     create_recovered_record: RECOVERED_RECORD_MUTATIONS,
     create_restored_record: RESTORED_RECORD_MUTATIONS,
     create_shadow_record: SHADOW_RECORD_MUTATIONS,

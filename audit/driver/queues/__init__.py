@@ -1,0 +1,1 @@
+"""Pull requests in several queues, with groups, skipped targets and the team's CI."""
