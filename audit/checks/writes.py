@@ -9,8 +9,10 @@ def list_expected_statuses(history: History, request: Json) -> list[int]:
     """Takes the submission of a stored id. If its branch moved during the request, both statuses are correct."""
     stored = history.record.changes[request["subject"]]
     updates = history.record.branch_updates.get(request["body"].get("ref"), [])
-    if updates and updates[-1]["commit"] != stored["branch"]["commit"] and updates[-1]["start"] < request["end"]:
-        return [409] if updates[-1]["end"] < request["start"] else [200, 409]
+    earlier_updates = [update for update in updates if update["end"] < request["start"]]
+    concurrent_updates = [update for update in updates[len(earlier_updates) :] if update["start"] < request["end"]]
+    if possible_updates := earlier_updates[-1:] + concurrent_updates:
+        return [200 if update["commit"] == stored["branch"]["commit"] else 409 for update in possible_updates]
     return [200] if request["body"].get("title", stored["title"]) == stored["title"] else [409]
 
 

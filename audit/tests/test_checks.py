@@ -116,6 +116,12 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
             edit_request("submit", body={"ref": "a"}),
             lambda record: record.branch_updates.update(a=[{"commit": "moved", "start": 0, "end": 0.5}]),
         ),
+        combine_mutations(
+            edit_request("submit", body={"ref": "a"}),
+            lambda record: record.branch_updates.update(
+                a=[{"commit": "moved", "start": 0, "end": 0.5}, {"commit": "later", "start": 80, "end": 81}]
+            ),
+        ),
         lambda record: record.requests.append(create_request(70, "submit", "a", 400)),
     ],
     Promise.BATCH: [
