@@ -3,6 +3,7 @@ package io.mergeq.cli.client;
 import com.google.common.collect.Lists;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.CiRunList;
+import io.mergeq.api.QueueNames;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.CommandException;
@@ -28,13 +29,13 @@ import picocli.CommandLine.Parameters;
             "First make sure that the CI has none of them queued or running, or it can exceed the budget."
         })
 final class ReleaseCiRunsCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "RUN", description = "The runs, as 'mergeq ci runs' lists them.")
+    @Parameters(paramLabel = "RUN", description = "The runs of any queue, as 'mergeq ci runs' lists them.")
     private List<String> ids = new ArrayList<>();
 
     @Option(
             names = "--unreported",
             description =
-                    "All pushed runs of which the CI has reported no check as queued or running, and some check not at all.")
+                    "All pushed runs of the selected queues of which the CI has reported no check as queued or running, and some check not at all.")
     private boolean selectsUnreported;
 
     @Mixin
@@ -51,7 +52,9 @@ final class ReleaseCiRunsCommand implements Callable<Integer> {
         if (ids.isEmpty() != selectsUnreported) {
             throw new CommandException(ExitStatus.USAGE_ERROR, "pass either the ids of the runs or --unreported");
         }
-        QueueClient client = clientOptions.createClient().forQueue(queues.getName());
+        // Ids are unique in the cluster, so they need no queue.
+        QueueClient client =
+                clientOptions.createClient().forQueue(selectsUnreported ? queues.getName() : QueueNames.ALL);
         List<String> selectedIds = selectsUnreported
                 ? client.listCiRuns().runs().stream()
                         .filter(ReleaseCiRunsCommand::isUnreported)

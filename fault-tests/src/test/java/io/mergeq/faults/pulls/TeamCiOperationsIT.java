@@ -68,6 +68,8 @@ class TeamCiOperationsIT {
         TestPullRequest first = enterQueue("first", "main");
         TestPullRequest backport = enterQueue("backport", "release");
         CiRunList.CiRun released = awaitPushedRun("default");
+        String firstBackportRun = awaitPushedRun("release").id();
+        assertThat(runClientCommand("ci", "release", firstBackportRun)).contains(firstBackportRun + " released");
         CiRunList.CiRun backportRun = awaitPushedRun("release");
 
         postStatus(TestHost.WRITERS.get(0), released, "success");
