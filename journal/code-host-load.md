@@ -48,7 +48,7 @@ GitHub has no version of its settings, so all its labelled pull requests are sti
 
 The figures in `past-measurements.md` are one run, at a load average of 40 to 100 on 32 cores. There is no alternating comparison, and no complete run with 800 queued: opening that many took 10 minutes.
 
-- Idle traffic is 1,170 API requests an hour with 400 labelled, against the computed 1,080. Neither term depends on the number of pull requests, apart from the hourly full list.
+- Idle traffic is 1,170 API requests an hour with 400 labelled, against the computed 1,080. Neither term depends on the number of pull requests, apart from the full list, which was then hourly and [now adds 60 an hour](bugs/restored-code-host.md#a-lost-verdict-stayed-lost-for-an-hour).
 - A group is bound by Gitea. The check before landing sends 1,200 requests, whose idle times sum to about 110 ms per pull request: 50 for the pull request, 33 for its checks, 14 and 10 for the
   reviews and timeline. With 8 pull requests in flight and the checks overlapped, 300 need at least 2.8 s. If that time is all CPU, 5 cores need 6.4 s. They took 19.8 s, push included.
 - **Limiting the merges to 6 did not keep labels fast during a group:** 13.5 s at p50. The cause was not isolated. A merge call then took 560 ms and a status 410 ms, so the label's own request may wait for SQLite's

@@ -12,6 +12,19 @@ Putting the time into the event's id would have needed no new field, but a leade
 The first fix kept the acknowledgement in the leader's memory, so a restore and a failover together released the slots of the last push. The replicated one costs one log entry for each push that creates branches.
 `CiSimulationTest.runsKeepTheirSlotsAfterARestoreOfTheGitServer` has both cases.
 
+## A lost verdict stayed lost for an hour
+
+The audit's scenario `queues-rollback` found a third. Two pull requests failed between the backup and the restore, so afterwards they had their label and the status "Queued" again.
+A poll lists only recent updates, and the restore had brought back their old update times. Only the hourly full list would have found them.
+
+| Option | Verdict |
+| --- | --- |
+| A full list after a failed request | An idle repository is polled every 2 minutes, and can miss the outage |
+| A full list after a rollback of the remote | A restore that loses only failures moves no ref |
+| A full list every 6 polls for each of its pages, and at least hourly | Chosen. It adds 60 requests an hour at any size, and takes a minute for each 50 labelled pull requests |
+
+The full list used to replace that poll's list of updates, which then missed a removed label. It now follows it. `GiteaLabelIndexTest` covers both.
+
 ## Limit
 
 The server must lose a push before any leader has recorded its effect: its reply is lost or its leader dies within one commit of the log, and the restore precedes the next claim. Its runs then lose their slots unless the CI has reported their start.

@@ -10,11 +10,15 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The update times of the open, labelled pull requests. It lists all of them once an hour, and otherwise only those that were
- * updated since its previous request. Unlike {@code /pulls}, {@code /issues} runs no git command. Thread-safe.
+ * The update times of the open, labelled pull requests. Each poll lists those that were updated since the previous one.
+ * A full scan finds the others, such as those whose label a restore of Gitea has brought back with an old time. Unlike
+ * {@code /pulls}, {@code /issues} runs no git command. Thread-safe.
  */
 final class GiteaLabelIndex {
-    private static final Duration FULL_SCAN_INTERVAL = Duration.ofHours(1);
+    /** Full scans add one request to this many polls, however many pull requests are labelled. */
+    static final int POLLS_PER_SCANNED_PAGE = 6;
+
+    private static final Duration MAX_FULL_SCAN_INTERVAL = Duration.ofHours(1);
 
     /** Gitea takes the time of an update before it commits that transaction. */
     static final Duration MAX_TRANSACTION_TIME = Duration.ofSeconds(20);
@@ -27,6 +31,7 @@ final class GiteaLabelIndex {
     private Instant indexedUntil = Instant.EPOCH;
 
     private Instant fullScanTime = Instant.EPOCH;
+    private int pollsUntilFullScan;
 
     GiteaLabelIndex(GiteaApi api, String label) {
         this.api = api;
@@ -39,18 +44,20 @@ final class GiteaLabelIndex {
             api.readDefaultBranch();
         }
         Instant startTime = api.repository.getLatestResponseTime();
-        boolean full = fullScanTime.equals(Instant.EPOCH)
-                || Duration.between(fullScanTime, startTime).abs().compareTo(FULL_SCAN_INTERVAL) > 0;
-        List<JsonNode> issues = api.listPages("/issues?type=pulls&"
-                + (full
-                        ? "state=open&labels=" + JsonClient.encodeText(label)
-                        : "state=all&since=" + indexedUntil.minus(MAX_TRANSACTION_TIME)));
-        // A full scan removes nothing, because it skips an element whenever an earlier page shrinks.
-        issues.forEach(this::recordIssue);
-        indexedUntil = startTime;
-        if (full) {
-            fullScanTime = startTime;
+        if (!indexedUntil.equals(Instant.EPOCH)) {
+            api.listPages("/issues?type=pulls&state=all&since=" + indexedUntil.minus(MAX_TRANSACTION_TIME))
+                    .forEach(this::recordIssue);
         }
+        if (--pollsUntilFullScan <= 0
+                || Duration.between(fullScanTime, startTime).abs().compareTo(MAX_FULL_SCAN_INTERVAL) > 0) {
+            List<JsonNode> issues =
+                    api.listPages("/issues?type=pulls&state=open&labels=" + JsonClient.encodeText(label));
+            // A full scan removes nothing, because it skips an element whenever an earlier page shrinks.
+            issues.forEach(this::recordIssue);
+            fullScanTime = startTime;
+            pollsUntilFullScan = POLLS_PER_SCANNED_PAGE * (1 + issues.size() / api.getPageSize());
+        }
+        indexedUntil = startTime;
         return Map.copyOf(versionsByNumber);
     }
 
