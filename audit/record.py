@@ -22,6 +22,8 @@ class Record:
     clock_steps: list[Json] = field(default_factory=list)
     # The traceback of the exception that ended the run early.
     abort_reason: str = ""
+    # The initial budget.
+    budget: int = 0
     # The coordinators' settings that the audit changed, by field name.
     settings: Json = field(default_factory=dict)
     # One entry per HTTP attempt: operation, subject, body, node, start, end, status (0 without a response), response.
@@ -106,7 +108,6 @@ class Record:
     # By queue: the id_prefix of its changes, its pushes (time, old, new), and its mainline, oldest first (commit,
     # parents, trailers, and the object ids of its trees and files by path).
     queues: dict[str, Json] = field(default_factory=dict)
-    budget: int = 0
     # The pull requests: queue, number, kind, edits (the content by path, or None for a deletion), the expected outcome
     # ("landed", "failed", "open", or "one_of_two" with the same rivalry), and the final is_merged, has_label and
     # comment_count.

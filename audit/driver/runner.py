@@ -74,7 +74,8 @@ def create_context(options: Options, scenario: Scenario, record: Record, gitea: 
     names = [*cluster.coordinators, *WORKERS]
     if options.previous_executable:
         cluster.previous_executables = dict.fromkeys([*names, "client"], options.previous_executable)
-    flags = ["--budget", BUDGETS[options.mode], *(["--base-port", options.base_port] if options.base_port else [])]
+    record.budget = scenario.budget or BUDGETS[options.mode]
+    flags = ["--budget", record.budget, *(["--base-port", options.base_port] if options.base_port else [])]
     flags += prepare_repository(remote, cluster, gitea) if options.mode == "git" else []
     cluster.create_configuration(flags, record.settings)
     if gitea:
@@ -117,7 +118,6 @@ def run_with_restore(context: Context, options: Options, scenario: Scenario) -> 
 
 
 def run_phases(context: Context, options: Options, scenario: Scenario) -> None:
-    context.record.budget = BUDGETS[options.mode]
     with ThreadPoolExecutor(1) as executor:
         team_ci = executor.submit(run_team_ci, context)
         try:

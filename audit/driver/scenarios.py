@@ -65,6 +65,8 @@ class Scenario:
     extra_tasks: Sequence[Task] = ()
     min_load_s: int = 120
     coordinator_count: int = 3
+    # By default, that of the mode.
+    budget: int | None = None
     settings: Json = field(default_factory=dict)
     has_proxies: bool = False
     has_code_host: bool = False
@@ -78,7 +80,10 @@ class Scenario:
 
 
 def create_queue_scenarios() -> dict[str, Scenario]:
-    create_scenario = partial(Scenario, [], {}, has_code_host=True, configure_cluster=create_further_repository)
+    # So few slots that a burst forms groups.
+    create_scenario = partial(
+        Scenario, [], {}, budget=4, has_code_host=True, configure_cluster=create_further_repository
+    )
     crashes = create_fault_phase(coordinators=[*COORDINATOR_FAULTS, *GROUP_PUSH_FAULTS], workers=WORKER_FAULTS)
     partitions = create_fault_phase(coordinators=COORDINATOR_PARTITIONS, workers=WORKER_PARTITIONS)
     failovers = create_fault_phase(coordinators=GROUP_PUSH_FAULTS)

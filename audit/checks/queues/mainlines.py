@@ -8,10 +8,13 @@ from audit.record import Json, Record
 
 
 def check_pushes(record: Record) -> Cases:
-    """A push that a restore of the host discarded must return with the same commits."""
+    """A restore of the host may discard a push. If the queue reported that landing, check_verdicts requires it back."""
     for name, queue in record.queues.items():
         indexes = {commit["commit"]: index for index, commit in enumerate(queue["mainline"])}
         for push in queue["pushes"]:
+            is_discarded = any(restore["start"] < push["time"] < restore["end"] for restore in record.host_restores)
+            if is_discarded and push["new"] not in indexes:
+                continue
             is_forward = push["new"] in indexes and indexes.get(push["old"], -1) < indexes[push["new"]]
             yield (
                 Promise.NO_OVERWRITE,

@@ -13,7 +13,7 @@ from audit.record import Json
 
 # An author starts a burst once the queue has at most this many pending changes.
 MAX_PENDING_COUNT = 4
-VALID_COUNT_PER_BURST = 5
+VALID_COUNT_PER_BURST = 9
 SPECIAL_KINDS_PER_BURST = 2
 WITHDRAWAL_DELAY_S = 3
 

@@ -24,8 +24,13 @@ def read_outcome(context: Context, proposal: Json) -> bool:
     gitea = context.get_gitea()
     repository = next(f"/repos/root/{queue.repository}" for queue in QUEUES if queue.name == proposal["queue"])
     detail = gitea.send_request("GET", f"{repository}/pulls/{proposal['number']}")
-    proposal.update(is_merged=detail["merged"], has_label=bool(detail["labels"]), comment_count=detail["comments"])
-    return detail["merged"] or (detail["comments"] and not detail["labels"])
+    comments = gitea.send_request("GET", f"{repository}/issues/{proposal['number']}/comments")
+    proposal.update(is_merged=detail["merged"], has_label=bool(detail["labels"]), comment_count=len(comments))
+    return detail["merged"] or (bool(comments) and not detail["labels"])
+
+
+def read_totals(context: Context) -> None:
+    context.record.final_queue = context.client.send_with_retries("read_queue", "/v1/queue?queue=*")["response"]
 
 
 def wait_for_verdicts(context: Context) -> None:
@@ -33,7 +38,7 @@ def wait_for_verdicts(context: Context) -> None:
     awaited = [proposal for proposal in record.proposals if proposal["expected"] != "open"]
 
     def is_idle() -> bool:
-        record.final_queue = context.client.send_with_retries("read_queue", "/v1/queue?queue=*")["response"]
+        read_totals(context)
         return not any(record.final_queue[f"{key}_count"] for key in ("pending", "running_build", "cancelling_build"))
 
     def has_every_verdict() -> bool:
@@ -74,3 +79,4 @@ def collect_queue_states(context: Context) -> None:
     record.remaining_build_branches = list_build_branches(context)
     record.executions = read_executions(context)
     collect_node_logs(context)
+    read_totals(context)
