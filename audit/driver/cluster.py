@@ -35,7 +35,7 @@ class Cluster:
 
     def run_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
         command = [self._get_executable("client"), *map(str, arguments)]
-        return subprocess.run(command, env=self._environment, capture_output=True, text=True, timeout=600)
+        return subprocess.run(command, env=self._environment, capture_output=True, text=True, timeout=600, check=False)
 
     def run_checked_command(self, *arguments: object) -> str:
         """Requires success, and returns the standard output."""

@@ -159,7 +159,7 @@ def run_scenario(options: Options) -> Path:
     try:
         with monitor_clock(StepDetector(record.clock_steps)):
             run_cluster(options, scenario, record)
-    except Exception:
+    except Exception:  # noqa: BLE001
         record.abort_reason = traceback.format_exc()
     write_record(record, record_path)
     return record_path

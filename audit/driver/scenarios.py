@@ -7,12 +7,27 @@ from functools import partial
 from audit.driver.common_load import read_state, send_forbidden_requests
 from audit.driver.context import Context
 from audit.driver.control_load import change_urgency, operate_controls
-from audit.driver.coordinator_faults import COORDINATOR_FAULTS, LEADER_FAULTS, MINORITY_FAULTS, PUSH_FAULTS
+from audit.driver.coordinator_faults import (
+    COORDINATOR_FAULTS,
+    LEADER_FAULTS,
+    MINORITY_FAULTS,
+    PUSH_FAULTS,
+)
 from audit.driver.credential_load import remove_user, reuse_signed_out_sessions
 from audit.driver.git_load import submit_branches, submit_invalid_graphs
 from audit.driver.incidents import BUILD_FAULTS, submit_with_incidents
-from audit.driver.jobs import TOKEN_FAULTS, configure_launcher, configure_platforms, run_ci_system
-from audit.driver.limit_load import LIMIT_SETTINGS, repeat_accepted_submissions, submit_bursts, submit_large_changes
+from audit.driver.jobs import (
+    TOKEN_FAULTS,
+    configure_launcher,
+    configure_platforms,
+    run_ci_system,
+)
+from audit.driver.limit_load import (
+    LIMIT_SETTINGS,
+    repeat_accepted_submissions,
+    submit_bursts,
+    submit_large_changes,
+)
 from audit.driver.link_faults import LINK_FAULTS
 from audit.driver.membership_faults import DEAD_COORDINATOR_FAULTS, MEMBERSHIP_CHANGES
 from audit.driver.mirror_faults import COORDINATOR_MIRROR_FAULTS, WORKER_MIRROR_FAULTS
