@@ -177,10 +177,13 @@ final class RunObserver implements CiStep {
                 .toList());
         return delays.stream()
                 .findFirst()
-                .map(first -> "the team's CI has not started " + delays.size() + (delays.size() == 1 ? " run" : " runs")
-                        + " within " + Values.formatDuration(Duration.ofMillis(settings.startTimeoutMs())) + " ("
-                        + first + "). Make it build " + CiBranch.NAME_PREFIX
-                        + "* and report these checks. If it never will, find the runs with 'mergeq ci runs --all-queues', and run 'mergeq ci release RUN...'");
+                .map(
+                        first -> "the team's CI has not started " + delays.size()
+                                + (delays.size() == 1 ? " run" : " runs")
+                                + " within " + Values.formatDuration(Duration.ofMillis(settings.startTimeoutMs()))
+                                + " ("
+                                + first + "). Make it build " + CiBranch.NAME_PREFIX
+                                + "* and report these checks. If it never will, find the runs with 'mergeq ci runs --all-queues', and run 'mergeq ci release RUN...'");
     }
 
     /** Without a timeout, nothing ends a run whose CI has died. */

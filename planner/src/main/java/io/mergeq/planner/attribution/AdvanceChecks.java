@@ -159,8 +159,14 @@ final class AdvanceChecks implements Monitor {
                 && checks.listRunningChecks(Purpose.PERIODIC).size() < limit;
     }
 
-    /** Returns whether the first build of a change that is expected to fail has run long enough for a check to outlast it. */
+    /**
+     * Returns whether the first build of a change that is expected to fail has run long enough for a check to outlast it. Such
+     * checks have a limit, because they fill the budget if they last longer than builds.
+     */
     private boolean isExpectedFailureDue(Round round) {
+        if (!checks.isBelowLimit(Purpose.PERIODIC)) {
+            return false;
+        }
         long delayMs = Math.round(EXPECTED_FAILURE_DELAY * passes.getMeanDurationMs());
         return uncoveredHeads.stream()
                 .filter(head ->

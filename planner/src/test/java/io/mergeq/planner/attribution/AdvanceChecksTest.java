@@ -13,12 +13,15 @@ import io.mergeq.core.model.BuildReport;
 import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.HoldReason;
 import io.mergeq.core.model.InMemoryChangeHistory;
 import io.mergeq.core.model.Payload;
 import io.mergeq.core.model.SessionId;
 import io.mergeq.core.model.Submission;
 import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.VerdictRules;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,11 +54,38 @@ class AdvanceChecksTest {
         assertThat(fundPlannedCheck()).isEqualTo(expected ? List.of("first", "second") : List.of("second"));
     }
 
-    /** Submits a change whose only target is {@code id}, and funds its build. */
+    @Test
+    void checksForExpectedFailuresDoNotFillTheBudget() {
+        applyCommand(new Command.InitializeQueue(40));
+        applyCommand(new Command.OpenSession(SESSION, "worker", 40));
+        passBuildAt(startChange("earlier"), BUILD_DURATION_MS);
+
+        for (int index = 0; index < 10; index++) {
+            ChangeId suspect = submitChange("suspect-" + index);
+            applyCommand(new Command.HoldChanges(List.of(suspect), HoldReason.UNVERIFIED));
+            applyCommand(new Command.ReleaseChanges(List.of(suspect)));
+            applyCommand(new Command.RequirePasses(suspect, VerdictRules.MAX_REQUIRED_PASSES));
+            fundBuild(suspect);
+            nowMs += BUILD_DURATION_MS / 2;
+            attribution.planRound(nowMs).forEach(this::applyCommand);
+        }
+
+        assertThat(queue.getAttribution().getRunningChecks()).hasSize(3);
+    }
+
     private BuildId startChange(String id) {
+        return fundBuild(submitChange(id));
+    }
+
+    /** Submits a change whose only target is {@code id}. */
+    private ChangeId submitChange(String id) {
         ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", List.of(id), 1, null);
         applyCommand(new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "author", id)));
-        applyCommand(new Command.FundBuild(spec.id(), BuildKind.SPECULATIVE, List.of()));
+        return spec.id();
+    }
+
+    private BuildId fundBuild(ChangeId change) {
+        applyCommand(new Command.FundBuild(change, BuildKind.SPECULATIVE, List.of()));
         return new BuildId(queue.getLastBuildId());
     }
 
