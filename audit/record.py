@@ -117,7 +117,7 @@ class Record:
     remaining_build_branches: list[str] = field(default_factory=list)
     # queue, hook and time of each push of a group during which the leader failed.
     interrupted_pushes: list[Json] = field(default_factory=list)
-    # start and end of each period that a restore of the code host discarded, and the queues that lost pushes.
+    # start and end of each period that a restore of the code host discarded, and the action of `mergeq rollback`.
     host_restores: list[Json] = field(default_factory=list)
 
 

@@ -61,11 +61,12 @@ class Gitea:
         self.process.terminate()
         self.process.wait(START_TIMEOUT_S)
 
-    def create_backup(self) -> None:
+    def create_backup(self) -> float:
+        """Returns a time at which the server was stopped."""
         self._stop_gracefully()
         shutil.rmtree(self.directory / "backup", ignore_errors=True)
         subprocess.run(["cp", "--archive", self.directory / "data", self.directory / "backup"], check=True)
-        self._start_server()
+        return self._restart_server()
 
     def restore_backup(self) -> float:
         """Returns a time at which the server was stopped."""
@@ -73,6 +74,9 @@ class Gitea:
         with self.restore_lock:
             (self.directory / "data").rename(self.directory / f"lost-{time.time_ns()}")
             (self.directory / "backup").rename(self.directory / "data")
+        return self._restart_server()
+
+    def _restart_server(self) -> float:
         stop_time = time.time()
         self._start_server()
         self._wait_for_server()

@@ -105,7 +105,7 @@ def create_queue_scenarios() -> dict[str, Scenario]:
     return {
         "queues-crashes": create_scenario(phases=[add_queues, crashes]),
         "queues-partitions": create_scenario(phases=[add_queues, partitions], has_proxies=True),
-        "queues-rollback": create_scenario(phases=[add_queues, *HOST_RESTORE_PHASES * 2, run_authors]),
+        "queues-rollback": create_scenario(phases=[add_queues, *HOST_RESTORE_PHASES, run_authors]),
         "queues-upgrade-restore": create_scenario(
             phases=[upgrade_with_pull_requests, add_queues, run_authors, restore_cluster, failovers],
             previous_release=max(RELEASE_COMMITS),

@@ -151,6 +151,10 @@ QUEUE_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
         lambda record: record.changes["pr-1-1"].update(state="failed"),
         lambda record: record.changes["pr-1-1"]["verdict"].update(commit="a0"),
         lambda record: record.changes["pr-1-1"]["verdict"].update(lost=True),
+        combine_mutations(
+            lambda record: record.host_restores.append({"action": "accept-loss", "start": 4, "end": 6}),
+            lambda record: record.changes["pr-1-1"].update(resolved_at_ms=5000, verdict={"commit": "a1", "lost": True}),
+        ),
     ],
     Promise.DURABLE: [lambda record: record.changes.pop("pr-1-1")],
     Promise.SAME_EVENTS: [lambda record: record.event_logs[1].pop()],

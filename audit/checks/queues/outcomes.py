@@ -47,7 +47,14 @@ def check_verdicts(record: Record) -> Cases:
     for change, detail in record.changes.items():
         verdict = detail.get("verdict", {})
         commit = verdict.get("commit") if detail["state"] == "landed" else None
-        yield Promise.PUSHED_ONCE, pushed.get(change) == commit and not verdict.get("lost"), (change, verdict)
+        if verdict.get("lost"):
+            is_accepted = any(
+                restore["action"] == "accept-loss" and restore["start"] < detail["resolved_at_ms"] / 1000
+                for restore in record.host_restores
+            )
+            yield Promise.PUSHED_ONCE, is_accepted and change not in pushed, (change, verdict)
+        else:
+            yield Promise.PUSHED_ONCE, pushed.get(change) == commit, (change, verdict)
     if not record.restore:
         unknown_changes = pushed.keys() - record.changes.keys() - {""}
         yield Promise.DURABLE, not unknown_changes, unknown_changes

@@ -10,7 +10,7 @@ from audit.driver.context import Context
 from audit.driver.coordinator_faults import LEADER_FAULTS, wait_for_coordinators
 from audit.driver.polling import wait_until
 from audit.driver.queues.authors import queue_pull_requests
-from audit.driver.queues.faults import restore_code_host
+from audit.driver.queues.host_restore import restore_code_host
 from audit.driver.queues.hosting import DEFAULT_QUEUE, QUEUES, install_hooks
 from audit.driver.queues.team_ci import CHECKS, CI_ACCOUNT, PIPELINE
 from audit.driver.remote import MAINLINE
@@ -103,4 +103,9 @@ def restore_cluster(context: Context, random: Random) -> None:
     run_authors(context, random, [lose_disks])
 
 
-HOST_RESTORE_PHASES: list[Phase] = [run_authors, restore_code_host]
+HOST_RESTORE_PHASES: list[Phase] = [
+    run_authors,
+    partial(restore_code_host, "push"),
+    run_authors,
+    partial(restore_code_host, "accept-loss"),
+]
