@@ -7,7 +7,7 @@ from typing import Any
 from audit.driver.common_load import choose_targets, create_id
 from audit.driver.context import Context
 from audit.driver.polling import wait_until
-from audit.driver.queues.hosting import Queue, run_hosted_git
+from audit.driver.queues.hosting import DEFAULT_QUEUE, Queue, run_hosted_git
 from audit.driver.remote import TARGETS
 from audit.record import Json
 
@@ -152,8 +152,11 @@ ADDITIONS = [
 
 
 def queue_pull_requests(queue: Queue, context: Context, random: Random) -> None:
+    # Release 0.5 refuses the parameter queue.
+    path = "/v1/queue" if queue == DEFAULT_QUEUE else f"/v1/queue?queue={queue.name}"
+
     def has_room() -> bool:
-        response = context.client.send_once("read_queue", f"/v1/queue?queue={queue.name}")["response"]
+        response = context.client.send_once("read_queue", path)["response"]
         return response.get("pending_count", MAX_PENDING_COUNT + 1) <= MAX_PENDING_COUNT
 
     author, additions = Author(context, random, queue), []
