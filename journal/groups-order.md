@@ -29,6 +29,20 @@ The second rule takes 16 to 24% longer to drain those bursts, because each defec
 At first, every waiting change became ordered once the arrivals slowed down. The last changes of an overload then waited for each other's verdicts,
 and the mean latency of the slowest 2% on `peak` with 400 slots rose from 109 to 128 minutes.
 
+One such build can be a flake, so an own failure now takes two. The table has 25 seeds each of the scenarios `BURST` and `OUTAGE`, which are 400 conflicts, and the mean simulated minutes until the last verdict.
+
+| Builds that flake | Own failures | The later change wins | `BURST` | `OUTAGE` |
+| --- | --- | --- | --- | --- |
+| 0 | One | 1 | 192 | 1,311 |
+| | Two (chosen) | 0 | 194 | 1,302 |
+| 2% | One | 2 | 212 | 1,334 |
+| | Two | 0 | 216 | 1,329 |
+| 10% | One | 19 | 293 | 1,509 |
+| | Two | 4 | 289 | 1,564 |
+| | Two, and a pass resets the count | 2 | 292 | 1,579 |
+
+The last row is within the noise of the one above, and lets an intermittent defect block its neighbors again after each pass.
+
 ## What the order costs
 
 Those figures are of ordered changes that were verified outside the queue. Each suspect then blocked its later neighbors for three rounds, and those blocked theirs.
@@ -46,8 +60,8 @@ A smaller farm admits ordered changes unverified. It keeps groups for a burst be
 
 ## Limits
 
-- A flake in that probe, after failures that a conflict has caused, lets the later change win.
+- Flakes in two such probes, after failures that a conflict has caused, let the later change win. `BacklogConflictTest.earlierChangeWinsAfterTwoFlakes` is expected to fail.
 - A change that waits outside the model because one of its targets has 1,000 modelled changes can be overtaken on its other targets.
 - A restarted planner keeps no order if the recent arrivals are many. Keeping it stalled a queue whose planner restarts every two build durations:
-  the results of finished probes are not replicated, and showing that a change may be overtaken takes three rounds. A backlog still needs that long between restarts.
+  the results of finished probes are not replicated, and showing that a change may be overtaken takes up to four rounds. A backlog still needs that long between restarts.
 - `GitFaultsIT` keeps groups off. Its submissions overload the queue, and such changes may be overtaken.

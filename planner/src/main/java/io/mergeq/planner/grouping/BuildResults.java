@@ -122,7 +122,9 @@ final class BuildResults {
                 member.recordFailure(model.nowMs, isEvidence);
                 member.frontFailureCount += isEvidence && isAtFront ? 1 : 0;
             }
-            member.hasOwnFailure |= isEvidence && AcceptanceOrder.isOwnFailure(build, member, failedTargets);
+            if (isEvidence && AcceptanceOrder.isOwnFailure(build, member, failedTargets)) {
+                member.recordOwnFailure(build.build.getId());
+            }
         }
         if (isEvidence) {
             inference.observeFailure(build, failedTargets);

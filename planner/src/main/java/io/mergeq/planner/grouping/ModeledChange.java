@@ -1,5 +1,6 @@
 package io.mergeq.planner.grouping;
 
+import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.HoldReason;
@@ -154,8 +155,10 @@ final class ModeledChange {
     boolean keepsOrder;
     /** Whether a fault of the mainline has taken the change out of the queue. */
     boolean wasDisplaced;
-    /** Whether a build has failed on a target of this member, and the other changes in its tree cannot have caused that alone. */
+    /** Whether this member has had an {@linkplain AcceptanceOrder#isOwnFailure own failure} in a merge, or in two builds. */
     boolean hasOwnFailure;
+    /** The latest build with an own failure. One alone may be a flake. */
+    private @Nullable BuildId ownFailureBuild;
 
     // Temporary storage.
     long treeMark;
@@ -258,6 +261,12 @@ final class ModeledChange {
         lastFailureAtMs = nowMs;
         failureCount += isEvidence ? 1 : 0;
         totalFailureCount++;
+    }
+
+    /** {@code build} may be recorded while it runs and again at its end. */
+    void recordOwnFailure(BuildId build) {
+        hasOwnFailure |= ownFailureBuild != null && !ownFailureBuild.equals(build);
+        ownFailureBuild = build;
     }
 
     void beginAttempt() {

@@ -1,6 +1,7 @@
 package io.mergeq.verification.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
@@ -21,8 +22,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The default policy lands a backlog in groups, and the earlier of two changes that fail only together wins. Every run is deterministic. */
 class BacklogConflictTest {
@@ -61,23 +64,57 @@ class BacklogConflictTest {
         List<String> wrongOutcomes = new ArrayList<>();
         int groupedRunCount = 0;
         for (int seed = 1; seed <= SEED_COUNT; seed++) {
-            Workload workload = createWorkload(scenario, seed);
+            Workload workload = createWorkload(scenario, seed, /* flakeProbability= */ 0);
             List<LogEvent> events = runWorkload(scenario, workload);
-            List<String> landedIds = events.stream()
-                    .flatMap(event ->
-                            event instanceof LogEvent.ChangeLanded landed ? Stream.of(landed.change()) : Stream.empty())
-                    .toList();
-            for (WorkloadChange change : workload.changes()) {
-                if (landedIds.contains(change.id())
-                        != change.simulation().defects().isEmpty()) {
-                    wrongOutcomes.add("seed " + seed + ": " + change.id());
-                }
-            }
+            wrongOutcomes.addAll(listWrongOutcomes(workload, events));
             groupedRunCount += events.stream().anyMatch(BacklogConflictTest::isGroup) ? 1 : 0;
         }
 
         assertThat(wrongOutcomes).isEmpty();
         assertThat(groupedRunCount).isGreaterThan(SEED_COUNT / 2);
+    }
+
+    /** With these seeds, a probe of the earlier change flakes after the conflict has failed other builds. */
+    @ParameterizedTest
+    @ValueSource(ints = {9, 18})
+    void earlierChangeWinsAfterAFlake(int seed) {
+        Workload workload = createWorkload(Scenario.BURST, seed, 0.02);
+
+        assertThat(listWrongOutcomes(workload, runWorkload(Scenario.BURST, workload)))
+                .isEmpty();
+    }
+
+    /** An open bug: see journal/groups-order.md. */
+    @Test
+    void earlierChangeWinsAfterTwoFlakes() {
+        boolean hasLaterChangeWon = IntStream.rangeClosed(1, 100)
+                .mapToObj(seed -> createWorkload(Scenario.BURST, seed, 0.2))
+                .anyMatch(workload -> {
+                    List<String> landedIds = listLandedIds(runWorkload(Scenario.BURST, workload));
+                    return workload.changes().stream()
+                            .anyMatch(change -> landedIds.contains(change.id())
+                                    && !change.simulation().defects().isEmpty());
+                });
+
+        assertThatThrownBy(() -> assertThat(hasLaterChangeWon).isFalse())
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static List<String> listLandedIds(List<LogEvent> events) {
+        return events.stream()
+                .flatMap(event ->
+                        event instanceof LogEvent.ChangeLanded landed ? Stream.of(landed.change()) : Stream.empty())
+                .toList();
+    }
+
+    private static List<String> listWrongOutcomes(Workload workload, List<LogEvent> events) {
+        List<String> landedIds = listLandedIds(events);
+        return workload.changes().stream()
+                .filter(change -> landedIds.contains(change.id())
+                        != change.simulation().defects().isEmpty())
+                .map(change -> "seed " + workload.header().seed() + ": " + change.id())
+                .toList();
     }
 
     private static boolean isGroup(LogEvent event) {
@@ -104,11 +141,11 @@ class BacklogConflictTest {
                 : Policy.DEFAULT.createPlanner(queue, List.of());
     }
 
-    private static Workload createWorkload(Scenario scenario, int seed) {
+    private static Workload createWorkload(Scenario scenario, int seed, double flakeProbability) {
         Random random = new Random(seed);
         List<WorkloadChange> changes = new ArrayList<>();
         while (changes.size() < scenario.changeCount) {
-            addRun(scenario, random, changes);
+            addRun(scenario, flakeProbability, random, changes);
         }
         List<Incident> incidents = switch (scenario) {
             case OUTAGE -> List.of(new Incident(FAULT_START_S, FAULT_END_S, null, 0.5));
@@ -127,7 +164,8 @@ class BacklogConflictTest {
     }
 
     /** Appends changes of which one conflicts with an earlier one, and at most one other has a defect. */
-    private static void addRun(Scenario scenario, Random random, List<WorkloadChange> changes) {
+    private static void addRun(
+            Scenario scenario, double flakeProbability, Random random, List<WorkloadChange> changes) {
         int firstIndex = changes.size();
         int winnerIndex = firstIndex + random.nextInt(RUN_LENGTH - 2);
         int loserIndex = winnerIndex + 1 + random.nextInt(2);
@@ -152,7 +190,7 @@ class BacklogConflictTest {
                     1 + random.nextInt(300),
                     null,
                     null,
-                    SimulationSpec.of(720 + random.nextInt(780), 0, defects)));
+                    SimulationSpec.of(720 + random.nextInt(780), flakeProbability, defects)));
         }
     }
 }
