@@ -33,6 +33,6 @@ Nothing was sent to Slack itself. The documentation does not say what happens to
 
 ## Limits
 
-- Holds of ordinary scheduling (`unverified`, `deferred`, `graph_extended`) are not sent, because they can affect every change.
+- Holds of ordinary scheduling (`unverified`, `deferred`, `graph_extended`) are not sent, because they can affect every change. Neither is a `parent_held` that one of them causes.
 - A broken mainline can hold hundreds of changes, and Slack then needs minutes. A second receiver for the mainline's events does not wait for them.
 - A cluster and each queue have one problem of each kind, so a second failing receiver causes no second notification.

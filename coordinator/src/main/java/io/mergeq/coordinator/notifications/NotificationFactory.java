@@ -31,8 +31,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lineage distinguishes the ids of clusters that share a receiver
  */
-record NotificationFactory(QueueService service, String lineage, URI pageUrl) {
+record NotificationFactory(QueueService service, String lineage, URI pageUrl, RoutineHolds routineHolds) {
     private static final int MAX_TITLE_LENGTH = 150;
+
+    NotificationFactory(QueueService service, String lineage, URI pageUrl) {
+        this(
+                service,
+                lineage,
+                pageUrl,
+                new RoutineHolds(service, id -> readChange(service, id).parent()));
+    }
 
     /** Returns the notification of {@code logged}, if it has one and the filters of {@code receiver} accept it. It may wait for a quorum. */
     Optional<Notification> findNotification(LoggedEvent logged, ReceiverConfig receiver) {
@@ -43,8 +51,8 @@ record NotificationFactory(QueueService service, String lineage, URI pageUrl) {
                 && receiver.acceptsEvent(NotificationType.CHANGE_FAILED, queue)) {
             return Optional.of(describeFailure(logged, resolved.outcome().spec(), failed));
         } else if (event instanceof MainlineEvent.ChangeHeld held
-                && !isRoutine(held.reason())
-                && receiver.acceptsEvent(NotificationType.CHANGE_HELD, queue)) {
+                && receiver.acceptsEvent(NotificationType.CHANGE_HELD, queue)
+                && !routineHolds.isRoutine(logged)) {
             return Optional.of(describeHold(logged, held));
         } else if (event instanceof MainlineEvent.MainlineBroken broken
                 && receiver.acceptsEvent(NotificationType.MAINLINE_BROKEN, queue)) {
@@ -84,11 +92,6 @@ record NotificationFactory(QueueService service, String lineage, URI pageUrl) {
                 pageUrl + "/");
     }
 
-    /** Such a hold is a step of ordinary scheduling, which can affect every change. */
-    private static boolean isRoutine(HoldReason reason) {
-        return reason.isPlannerHold() || reason == HoldReason.GRAPH_EXTENDED;
-    }
-
     private Notification describeFailure(LoggedEvent logged, ChangeSpec change, Verdict.Failed failed) {
         return describeChange(logged, NotificationType.CHANGE_FAILED, change, "failed: " + failed.message())
                 .putField("reason", ApiJson.formatEnum(failed.reason()))
@@ -102,7 +105,10 @@ record NotificationFactory(QueueService service, String lineage, URI pageUrl) {
                 ? "its commits are part of an earlier change"
                 : Hold.valueOf(held.reason().name()).getDescription();
         return describeChange(
-                        logged, NotificationType.CHANGE_HELD, readChange(held.change()), "is held because " + cause)
+                        logged,
+                        NotificationType.CHANGE_HELD,
+                        readChange(service, held.change()),
+                        "is held because " + cause)
                 .putField("reason", ApiJson.formatEnum(held.reason()))
                 .putField("message", cause);
     }
@@ -144,7 +150,7 @@ record NotificationFactory(QueueService service, String lineage, URI pageUrl) {
                 .putField("queue", queue);
     }
 
-    private ChangeSpec readChange(ChangeId id) {
+    private static ChangeSpec readChange(QueueService service, ChangeId id) {
         return service.readState(view -> Optional.ofNullable(view.getCluster().findQueueOf(id))
                         .map(queue -> queue.findUndecidedChange(id))
                         .map(PendingChange::getSpec))

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.mergeq.api.ApiJson;
+import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.LoggedEvent;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.model.BuildId;
@@ -68,6 +70,27 @@ class NotificationFactoryTest {
     }
 
     @Test
+    void stackIsNotifiedOnlyIfTheHoldOfItsRootIs() throws CursorExpiredException {
+        ChangeId root = new ChangeId("root");
+        ChangeId child = new ChangeId("child");
+        queue.submitChange(root, null);
+        queue.submitChange(child, root);
+        queue.submitChange(new ChangeId("grandchild"), child);
+        queue.applyCommand(new Command.HoldChanges(List.of(root), HoldReason.DEFERRED));
+        queue.applyCommand(new Command.ReleaseChanges(List.of(root)));
+        long routineSequence = queue.service.getHistory().getLastEventSequence();
+        queue.applyCommand(new Command.HoldSuspect(root));
+        queue.applyCommand(new Command.CancelChange(root, "alice", true));
+
+        assertThat(queue.service.getHistory().readEvents(0, 100))
+                .filteredOn(logged -> logged.event() instanceof MainlineEvent.ChangeHeld)
+                .hasSize(6)
+                .allSatisfy(logged -> assertThat(findNotification(logged).isPresent())
+                        .as("%s", logged)
+                        .isEqualTo(logged.sequence() > routineSequence));
+    }
+
+    @Test
     void describesTheHoldOfAChangeThatIsFinalByNow() throws IOException {
         queue.failChange("a");
         QueueEvent event = new MainlineEvent.ChangeHeld(new ChangeId("a"), HoldReason.SUSPECTED);
@@ -98,9 +121,12 @@ class NotificationFactoryTest {
     }
 
     private Optional<Notification> findNotification(String queueName, QueueEvent event) {
+        return findNotification(new LoggedEvent(1, 2, new QueueName(queueName), event));
+    }
+
+    private Optional<Notification> findNotification(LoggedEvent logged) {
         return queue.factory.findNotification(
-                new LoggedEvent(1, 2, new QueueName(queueName), event),
-                NotificationFixture.createConfig("http://127.0.0.1:1", "default", "release"));
+                logged, NotificationFixture.createConfig("http://127.0.0.1:1", "default", "release"));
     }
 
     private static JsonNode parseBody(Notification notification) throws IOException {
