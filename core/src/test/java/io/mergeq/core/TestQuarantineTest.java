@@ -44,6 +44,7 @@ class TestQuarantineTest {
 
     enum Report {
         FAILED_TEST,
+        MASKED_FAILED_TEST,
         OTHER_FAILED_TEST,
         NO_REPORT
     }
@@ -93,6 +94,7 @@ class TestQuarantineTest {
     @ParameterizedTest
     @CsvSource({
         "FAILED_TEST, true, false", "FAILED_TEST, false, false",
+        "MASKED_FAILED_TEST, true, false", "MASKED_FAILED_TEST, false, false",
         "NO_REPORT, true, false", "NO_REPORT, false, false",
         "OTHER_FAILED_TEST, true, true", "OTHER_FAILED_TEST, false, true"
     })
@@ -211,7 +213,12 @@ class TestQuarantineTest {
     }
 
     private void finishRun(RunSpec run, BuildResult result, Report report) {
-        FailedTest failure = new FailedTest("t", report == Report.FAILED_TEST ? TEST : "other", "");
+        String name = switch (report) {
+            case FAILED_TEST -> TEST;
+            case MASKED_FAILED_TEST -> "Cart#$SUITE";
+            case OTHER_FAILED_TEST, NO_REPORT -> "other";
+        };
+        FailedTest failure = new FailedTest("t", name, "");
         TestResults results = report == Report.NO_REPORT
                 ? TestResults.NONE
                 : new TestResults(List.of(failure), List.of(), true, true);

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +47,18 @@ public final class SecretMask {
 
     public String maskText(String text) {
         return namesBySecret.isEmpty() ? text : new String(maskBytes(toByteString(text)), UTF_8);
+    }
+
+    /** Reverses {@link #maskText} for values of one line. Only a command that has the variables may get the result. */
+    public String unmaskText(String text) {
+        // The name of one variable may start with that of another.
+        List<Map.Entry<String, String>> entries = new ArrayList<>(namesBySecret.entrySet());
+        entries.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));
+        String bytes = toByteString(text);
+        for (Map.Entry<String, String> entry : entries) {
+            bytes = bytes.replace("$" + entry.getValue(), entry.getKey());
+        }
+        return new String(bytes.getBytes(ISO_8859_1), UTF_8);
     }
 
     /** Copies {@code input} to its end. It delays only bytes that may be the start of a secret. */

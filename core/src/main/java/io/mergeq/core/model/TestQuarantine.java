@@ -30,6 +30,12 @@ public record TestQuarantine(
     /** Returns false only if {@code results} show that {@code test} did not fail. */
     boolean mayHaveFailedIn(TestResults results) {
         return !results.listsAllFailures()
-                || results.failedTests().stream().map(FailedTest::name).anyMatch(test::equals);
+                || results.failedTests().stream().map(FailedTest::name).anyMatch(this::mayDenoteTest);
+    }
+
+    /** A worker replaces the value of a secret variable in {@code reportedName} with {@code $NAME}. */
+    private boolean mayDenoteTest(String reportedName) {
+        int maskIndex = reportedName.indexOf('$');
+        return maskIndex < 0 ? test.equals(reportedName) : test.startsWith(reportedName.substring(0, maskIndex));
     }
 }

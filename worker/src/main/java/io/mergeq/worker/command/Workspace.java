@@ -25,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -254,7 +255,7 @@ final class Workspace {
         Files.createDirectories(getBuildDirectory());
         Files.writeString(getScriptFile(), ShellScript.createJobScript(command));
         Files.write(getTargetsFile(), targets);
-        Files.write(getQuarantinedTestsFile(), request.quarantinedTests());
+        Files.write(getQuarantinedTestsFile(), addUnmaskedNames(request.quarantinedTests()));
         Files.createFile(getFailedTargetsFile());
         Files.createFile(getErrorLocationsFile());
     }
@@ -281,6 +282,13 @@ final class Workspace {
             LoggerFactory.getLogger(Workspace.class).warn("Ignoring the error locations of a build: {}", e.toString());
             return List.of();
         }
+    }
+
+    /** Users see the masked name of a test, whereas the command compares the original one. */
+    private List<String> addUnmaskedNames(List<String> tests) {
+        return Stream.concat(tests.stream(), tests.stream().map(getSecretMask()::unmaskText))
+                .distinct()
+                .toList();
     }
 
     /** Returns the distinct lines that lie completely within the first 64 KiB of {@code file}. */

@@ -44,6 +44,7 @@ final class ExecutorFixture implements AutoCloseable {
     private long nextBuildId = 1;
     private BuildSource source = BuildSource.DEFAULT;
     private List<BuildRequest.Member> groupMembers = List.of();
+    private List<String> quarantinedTests = List.of("Cart#adds an item", "目标#b");
     private List<String> checkTargets = List.of();
 
     record StartedBuild(BuildId id, BuildExecutor.RunningBuild control, CompletableFuture<BuildReport> report) {
@@ -130,10 +131,14 @@ final class ExecutorFixture implements AutoCloseable {
                 groupMembers,
                 source,
                 List.of(),
-                List.of("Cart#adds an item", "目标#b"));
+                quarantinedTests);
         CompletableFuture<BuildReport> report = new CompletableFuture<>();
         return new StartedBuild(
                 id, executor.startBuild(request, loop.getNowMs() + LONG_DURATION.toMillis(), report::complete), report);
+    }
+
+    void setQuarantinedTests(String... names) {
+        quarantinedTests = List.of(names);
     }
 
     /** Sets the source of the builds that start from now on. */

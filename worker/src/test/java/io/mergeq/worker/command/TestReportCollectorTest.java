@@ -197,6 +197,21 @@ class TestReportCollectorTest {
                 .containsExactly(new BuildTests.Target(FIRST, BuildTests.TargetResult.FAILED));
     }
 
+    @Test
+    void commandCanMatchAQuarantinedNameThatWasMasked() throws IOException {
+        fixture.setQuarantinedTests("Cart#greets $SHORT_TOKEN");
+
+        BuildReport report = startBuild("""
+                write_failure a.xml 'greets hunter22'
+                grep -qxF 'Cart#greets hunter22' "$MERGEQ_QUARANTINED_TESTS_FILE"
+                """).awaitReport();
+
+        assertThat(report.result()).isEqualTo(BuildResult.PASSED);
+        assertThat(report.testResults().failedTests())
+                .map(FailedTest::name)
+                .containsExactly("Cart#greets $SHORT_TOKEN");
+    }
+
     private ExecutorFixture.StartedBuild startBuild(String script) throws IOException {
         return fixture.startBuild(remote.pushToMainline(Map.of("build.sh", PRELUDE + script)));
     }
