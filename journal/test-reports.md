@@ -65,10 +65,10 @@ They run the tests in `MERGEQ_QUARANTINED_TESTS_FILE`, and leave those tests' fa
 | npm | Jest's, if the `test` script ends with `jest` and joins its commands only with `&&` | `packages/shop/cart.test.js#cart adds an item` |
 
 - A recipe reports a target as passed when its own work for it has passed. Give further steps that read `MERGEQ_TARGETS_FILE` a job of their own.
-- Bazel does not reveal a test's exit status. If a quarantined test fails and the runner crashes after it has written its complete report, the crash goes unnoticed in that run.
+- Bazel does not reveal a test's exit status. If a quarantined test fails and the runner crashes after it has written its complete report, the crash goes unnoticed in that run, unless its log has a [known line](bugs/results-quarantine-excuses-other-failures.md).
 - Maven gets a core extension, which needs `javac` and is tested with Maven 3.8 and 3.9. If the project sets `maven.ext.class.path`, or the extension does not compile, the log says so, and the build runs without
   reports and quarantine. Maven itself prints `BUILD SUCCESS` after failed tests; the recipe's last line names the failed modules.
-- Maven skips the tests of a module that the build only needs as a dependency, unless JaCoCo combines the coverage of several modules. If that module then fails, the recipe builds everything.
+- Maven skips the tests of a module that the build only needs as a dependency, unless a POM of the build names it by a path, the project uses the build cache extension, or JaCoCo combines the coverage of several modules. If that module then fails, the recipe builds everything.
 - Any other npm `test` script gets a `MERGEQ_TEST_REPORTS_DIRECTORY` of its own for its XML, and must apply the quarantine itself.
 
 ### Writing reports

@@ -119,6 +119,7 @@ public final class MavenResultListener extends AbstractMavenLifecycleParticipant
                 } else if (Files.readAllLines(DIRECTORY.resolve("untested")).contains(getDirectory(project))) {
                     System.out.println("[INFO] Tests are skipped, because this build only needs the module as a dependency.");
                     writeEvent("untested", project);
+                    disableCacheWrites(session);
                 } else {
                     runTests(session, execution, project);
                 }
@@ -164,7 +165,13 @@ public final class MavenResultListener extends AbstractMavenLifecycleParticipant
             if (failure != null) {
                 System.out.println("[ERROR] Tests of " + project.getArtifactId() + " failed. " + failure.getMessage());
                 writeEvent("failed-tests", project, execution.getGoal());
+                disableCacheWrites(session);
             }
+        }
+
+        /** Maven's build cache extension would save the module as passed, and a later build would restore it without its tests. */
+        private static void disableCacheWrites(MavenSession session) {
+            session.getUserProperties().setProperty("maven.build.cache.skipSave", "true");
         }
 
         private static File findReportDirectory(MavenSession session, MojoExecution execution)

@@ -68,15 +68,18 @@ def read_quarantined_tests() -> frozenset[str]:
     return frozenset(map(normalize_name, text.split("\n"))) - {""}
 
 
-def has_only_quarantined_failures(reports: Iterable[Path]) -> bool:
-    """Returns whether `reports` explain a failure of their test runner: they have failed tests, and all of those are quarantined."""
-    if not read_quarantined_tests():
-        return False
+def collect_failed_tests(reports: Iterable[Path]) -> set[str]:
+    """Returns no name if one of `reports` is invalid."""
     try:
-        names = set().union(*map(list_failed_tests, reports))
+        return set().union(*map(list_failed_tests, reports))
     except (OSError, ValueError, RecursionError, ElementTree.ParseError) as error:
         print(f"The quarantine does not apply, because a test report is invalid: {error}", file=sys.stderr)
-        return False
+        return set()
+
+
+def has_only_quarantined_failures(reports: Iterable[Path]) -> bool:
+    """Returns whether `reports` explain a failure of their test runner: they have failed tests, and all of those are quarantined."""
+    names = collect_failed_tests(reports) if read_quarantined_tests() else set()
     if not names or not names <= read_quarantined_tests():
         return False
     print(f"Ignoring the failures of quarantined tests: {', '.join(sorted(names))}", flush=True)

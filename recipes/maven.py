@@ -189,11 +189,14 @@ def find_modules(artifact_id: str) -> set[str]:
     return {name for name, module in read_modules().items() if any(can_be_equal(artifact_id, own) for own in module.artifact_ids)}
 
 
-def list_dependencies(name: str) -> set[str]:
-    module = read_modules()[name]
+def list_path_dependencies(name: str) -> set[str]:
+    """Returns the other modules that the module `name` refers to by a path."""
     directories = set(map(Path, read_modules()))
-    owners = {find_owner(path, directories) for path in module.referenced_paths} - {"."}
-    return owners.union(*map(find_modules, module.referenced_ids)) - {name}
+    return {find_owner(path, directories) for path in read_modules()[name].referenced_paths} - {".", name}
+
+
+def list_dependencies(name: str) -> set[str]:
+    return list_path_dependencies(name).union(*map(find_modules, read_modules()[name].referenced_ids)) - {name}
 
 
 def get_maven_command() -> list[str]:
@@ -291,12 +294,23 @@ def list_error_locations(line: str) -> list[str]:
     return list_file_locations(line) + test_frames + [name.replace(".", "/") + ".java" for name in classes]
 
 
+def find_cache_version() -> str:
+    """Returns the version of Maven's build cache extension, or an empty string if the project does not declare it."""
+    projects = [read_pom(path) for path in (CORE_EXTENSIONS_FILE, Path("pom.xml")) if path.is_file()]
+    extensions = (extension for project in projects for extension in project.iterfind(".//{*}extension"))
+    versions = {get_text(extension, "{*}artifactId"): get_text(extension, "{*}version") for extension in extensions}
+    return versions.get("maven-build-cache-extension", "")
+
+
 def list_untested_modules(names: list[str]) -> set[str]:
     """Returns the modules whose tests a build of `names` does not need. Those of an aggregator can check the modules below it."""
     goals = {get_text(goal) for path in list_pom_files() for goal in read_pom(path).iterfind(".//{*}goal")}
-    if goals & COMBINED_COVERAGE_GOALS:
+    # The build cache restores a tested dependency, and saves nothing once a build has skipped tests.
+    if goals & COMBINED_COVERAGE_GOALS or find_cache_version():
         return set()
-    return {name for name in read_modules() if not any(Path(other).is_relative_to(name) for other in names)}
+    tested_names = {name for name in read_modules() if any(Path(other).is_relative_to(name) for other in names)}
+    # A path can name a file that a test writes, such as an API's specification.
+    return set(read_modules()).difference(tested_names, *map(list_path_dependencies, find_reachable(tested_names, list_dependencies)))
 
 
 def build_targets(names: list[str] | None, arguments: list[str]) -> int:
@@ -319,18 +333,20 @@ def build_targets(names: list[str] | None, arguments: list[str]) -> int:
         nonlocal has_inactive_module
         # Maven refuses the name of a module that belongs to an inactive profile.
         has_inactive_module |= "Could not find the selected project in the reactor" in line
+        results.scan_line(line)
         failed_ids.update(FAILED_PROJECT.findall(line))
         return list_error_locations(line) if "[ERROR]" in line else []
 
     with tempfile.TemporaryDirectory() as directory:
         results = MavenResults(Path(directory), aggregators if selection else set())
         untested_names = set() if names is None else list_untested_modules(names)
-        extension_options = results.prepare_extension(get_maven_command(), arguments, untested_names)
+        extension_options = results.prepare_extension(get_maven_command(), arguments, untested_names, find_cache_version())
         command = [*get_maven_command(), "--fail-at-end", *extension_options, *selection, *arguments, "verify"]
         status, locations = run_tool(command, ".", scan_line, results.read_events)
         # Without the extension, only the output names the failed modules.
-        for name in [] if results.failed_names else sorted(set().union(*map(find_modules, failed_ids))):
+        for name in [] if results.failed_names or not status else sorted(set().union(*map(find_modules, failed_ids))):
             results.add_failure(name)
+        results.check_excused_modules()
         results.report_passes(tested_names)
     # An aggregator may use the output of a module that was not selected, and a module that of its own tests.
     if (selection and has_inactive_module) or (results.failed_names and results.failed_names <= results.incomplete_names):

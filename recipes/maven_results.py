@@ -8,8 +8,13 @@ import subprocess
 from collections import defaultdict
 from pathlib import Path
 
-from junit_reports import has_only_quarantined_failures, needs_reports, report_target
-from recipe import LineFollower
+from junit_reports import (
+    collect_failed_tests,
+    has_only_quarantined_failures,
+    needs_reports,
+    report_target,
+)
+from recipe import COLOR_CODE, LineFollower
 
 EXTENSION_PROPERTY = "maven.ext.class.path"
 EXTENSION_CLASSES = ("mergeq.MavenResultListener", "mergeq.MavenResultListener$TestRunner")
@@ -17,6 +22,9 @@ MAVEN_AND_JAVA_HOME = re.compile(r"^Maven home: (.+?)$.*?(?:runtime|^Java home):
 JAVAC_OPTIONS = "-J-XX:TieredStopAtLevel=1 -source 8 -target 8 -Xlint:-options -proc:none"
 # Failsafe runs the tests in one goal, and fails in this one.
 FAILSAFE_VERIFY_GOAL = "verify"
+# The last line of each execution of Surefire or Failsafe. The line of a single class goes on with its time.
+TEST_TOTALS = re.compile(r"Tests run: \d+, Failures: (\d+), Errors: (\d+), Skipped: \d+(?:, Flakes: \d+)?\s*$")
+CACHE_VERSIONS_WITHOUT_SKIP_SAVE = ("1.0.", "1.1.")
 
 
 def compile_extension(maven_command: list[str], arguments: list[str], class_directory: Path) -> None:
@@ -53,12 +61,17 @@ class MavenResults:
         self.reports: dict[str, list[Path]] = defaultdict(list)
         self.surefire_reports: dict[str, list[Path]] = defaultdict(list)
         self.failsafe_reports: dict[str, list[Path]] = defaultdict(list)
+        self.reports_by_execution: list[list[Path]] = []
+        self.excused_names: set[str] = set()
+        self.printed_failure_count = 0
 
-    def prepare_extension(self, maven_command: list[str], arguments: list[str], untested_names: set[str]) -> list[str]:
-        """Returns the options that load the extension, which skips the tests of `untested_names`."""
+    def prepare_extension(self, maven_command: list[str], arguments: list[str], untested_names: set[str], cache_version: str) -> list[str]:
+        """Returns the options that load the extension, which skips the tests of `untested_names`. `cache_version` is that of the build cache."""
         if not needs_reports():
             return []
         try:
+            if cache_version.startswith(CACHE_VERSIONS_WITHOUT_SKIP_SAVE):
+                raise ValueError(f"maven-build-cache-extension {cache_version} would cache a module whose tests have failed; use 1.2.0 or later")
             compile_extension(maven_command, arguments, self.directory / "classes")
         except (OSError, ValueError) as error:
             print(f"This build reports no tests and ignores the quarantine, because {error}.", flush=True)
@@ -68,6 +81,10 @@ class MavenResults:
         os.environ["MERGEQ_MAVEN_DIRECTORY"] = str(self.directory)
         return [f"-D{EXTENSION_PROPERTY}={self.directory / 'classes'}"]
 
+    def scan_line(self, line: str) -> None:
+        if totals := TEST_TOTALS.search(COLOR_CODE.sub("", line)):
+            self.printed_failure_count += int(totals[1]) + int(totals[2])
+
     def read_events(self) -> None:
         for line in self.events.read_lines():
             event_type, directory, *fields = line.split("\t")
@@ -76,7 +93,9 @@ class MavenResults:
                 self.add_reports(name, fields[0], list(map(Path, fields[1:])))
             elif event_type == "failed-tests":
                 reports = self.failsafe_reports if fields[0] == FAILSAFE_VERIFY_GOAL else self.surefire_reports
-                if not has_only_quarantined_failures(reports[name]):
+                if has_only_quarantined_failures(reports[name]):
+                    self.excused_names.add(name)
+                else:
                     self.add_failure(name, is_new_cause=True)
             elif event_type == "untested":
                 self.incomplete_names.add(name)
@@ -87,6 +106,7 @@ class MavenResults:
 
     def add_reports(self, name: str, goal: str, reports: list[Path]) -> None:
         self.reports[name] += reports
+        self.reports_by_execution.append(reports)
         if goal == "test":
             self.surefire_reports[name] = reports
         else:
@@ -97,6 +117,15 @@ class MavenResults:
         if name not in self.incomplete_names and (is_new_cause or name not in self.failed_names):
             report_target(name, self.reports.pop(name, []), has_passed=False)
         self.failed_names.add(name)
+
+    def check_excused_modules(self) -> None:
+        """Surefire can overwrite the report of a failed class. Its totals name no module, so a missing failure fails each excused one."""
+        if self.excused_names:
+            reported_count = sum(len(collect_failed_tests(reports)) for reports in self.reports_by_execution)
+            if reported_count < self.printed_failure_count:
+                print(f"The quarantine does not apply, because {self.printed_failure_count} tests failed, but the reports name {reported_count}.")
+                for name in sorted(self.excused_names):
+                    self.add_failure(name)
 
     def report_passes(self, tested_names: set[str]) -> None:
         passed_names = self.built_names - self.failed_names - self.skipped_names

@@ -16,6 +16,7 @@ import jest_results
 from graph_inputs import Inputs, list_listed_directories, list_named_files
 from junit_reports import has_only_quarantined_failures, needs_reports, report_target
 from recipe import (
+    COLOR_CODE,
     Target,
     find_owner,
     find_reachable,
@@ -29,7 +30,6 @@ from recipe import (
 )
 
 ROOT = "."
-COLOR_CODE = re.compile(r"\x1b\[[\d;]*m")
 # A cycle is built without its edge of least weight.
 WEIGHTS_BY_FIELD = {"dependencies": 4, "optionalDependencies": 3, "peerDependencies": 2, "devDependencies": 1}
 DELEGATION = r"npm (run(-script)? )?{}( --if-present)? (--workspaces|--?ws)( --if-present)?"
@@ -174,11 +174,10 @@ def run_tests(name: str, arguments: list[str], directory: Path) -> int:
     scripts = read_manifest(name)["scripts"]
     results_file = directory / "jest.json"
     jest_options = jest_results.list_options(scripts["test"], results_file) if needs_reports() and "--" not in arguments else []
-    has_other_failure = False
+    jest_output = jest_results.JestOutput()
 
     def scan_line(line: str) -> list[str]:
-        nonlocal has_other_failure
-        has_other_failure |= bool(jest_results.OTHER_FAILURE.search(line))
+        jest_output.scan_line(line)
         return list_error_locations(name, line)
 
     npm_run = ["env", f"MERGEQ_TEST_REPORTS_DIRECTORY={directory}", "npm", "run"]
@@ -186,7 +185,8 @@ def run_tests(name: str, arguments: list[str], directory: Path) -> int:
     if results_file.is_file():
         report = directory / "jest-results.xml"
         is_complete = jest_results.convert_results(results_file, report)
-        if status == jest_results.FAILED_STATUS and is_complete and not has_other_failure and has_only_quarantined_failures([report]):
+        has_only_failed_tests = status == jest_results.FAILED_STATUS and is_complete and not jest_output.may_have_other_failure()
+        if has_only_failed_tests and has_only_quarantined_failures([report]):
             # npm has omitted this script because of the failure.
             status, locations = run_tool([*npm_run, "posttest", "--if-present", *arguments], name, scan_line)
     report_error_locations(locations if status else [])

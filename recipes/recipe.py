@@ -21,6 +21,7 @@ from graph_inputs import Inputs, convert_patterns, is_accepted
 
 # Matches a.c:12, A.java:[12,3] and a.ts(12,3).
 FILE_AND_LINE = re.compile(r"(?<![\w./@+-])([\w./@+-]+\.[A-Za-z]\w*)(?::\[?|\()(\d+)")
+COLOR_CODE = re.compile(r"\x1b\[[\d;]*m")
 MAX_SCANNED_LINE_LENGTH = 2000
 MAX_LOCATION_COUNT = 200
 POLL_INTERVAL_S = 0.1

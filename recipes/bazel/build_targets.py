@@ -5,18 +5,24 @@ from __future__ import annotations
 import itertools
 import json
 import os
+import re
 import subprocess
 import sys
 import tempfile
 from collections import defaultdict
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.parse import unquote, urlsplit
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from junit_reports import has_only_quarantined_failures, report_target
+from junit_reports import (
+    has_only_quarantined_failures,
+    read_quarantined_tests,
+    report_target,
+)
 from print_targets import decode_name
 from recipe import (
+    COLOR_CODE,
     LineFollower,
     list_file_locations,
     list_submodules,
@@ -35,6 +41,46 @@ TEST_OPTIONS = (
 BUILD_FAILED_STATUS = 1
 TESTS_FAILED_STATUS = 3
 NO_TESTS_STATUS = 4
+# Bazel does not reveal a runner's exit status. With these lines, a runner has omitted tests, or failed for another cause than a test.
+OTHER_FAILURE = re.compile(
+    r"!+ (stopping after \d+ failures|Interrupted|_pytest\.outcomes\.Exit|xdist\.dsession\.Interrupted)|INTERNALERROR>"  # pytest
+    r"|FAIL Required test coverage|Fatal Python error"
+    r"|panic: |fatal error: "  # Go
+    r"|SUMMARY: \w+Sanitizer"
+)
+# Marks the report that Bazel writes for a runner without one. Its only test stands for the whole run.
+GENERATED_REPORT_TEXT = b"Generated test.log"
+
+
+class Attempt(NamedTuple):
+    """One run of a test's shard."""
+
+    status: str
+    reports: list[Path]
+    logs: list[Path]
+
+
+def list_outputs(result: dict[str, Any], name: str) -> list[Path]:
+    uris = (urlsplit(output.get("uri", "")) for output in result.get("testActionOutput", []) if output["name"] == name)
+    return [Path(decode_name(unquote(uri.path))) for uri in uris if uri.scheme == "file"]
+
+
+def has_other_failure(attempt: Attempt) -> bool:
+    """Returns whether the log of `attempt` shows a failure that its report lacks."""
+    if any(GENERATED_REPORT_TEXT in report.read_bytes() for report in attempt.reports if report.is_file()):
+        return False
+    for log in filter(Path.is_file, attempt.logs):
+        with log.open(encoding="utf-8", errors="replace") as file:
+            if line := next((line for line in file if OTHER_FAILURE.match(COLOR_CODE.sub("", line))), None):
+                print(f"The quarantine does not apply to {log}, because of: {line.strip()}", flush=True)
+                return True
+    return False
+
+
+def is_quarantined(attempt: Attempt) -> bool:
+    """Returns whether quarantined tests are the only cause of the failed `attempt`."""
+    may_apply = attempt.status == "FAILED" and bool(read_quarantined_tests())
+    return may_apply and not has_other_failure(attempt) and has_only_quarantined_failures(attempt.reports)
 
 
 class BazelResults:
@@ -46,8 +92,8 @@ class BazelResults:
         self.failed_labels: set[str] = set()
         self.undecided_labels: set[str] = set()
         self.has_quarantined_failure = False
-        # The status and the report of the last attempt, by label and then by shard and run.
-        self.attempts: dict[str, dict[str, tuple[str, list[Path]]]] = defaultdict(dict)
+        # The last attempt, by label and then by shard and run.
+        self.attempts: dict[str, dict[str, Attempt]] = defaultdict(dict)
 
     def read_events(self) -> None:
         for event in map(json.loads, self.events.read_lines()):
@@ -76,19 +122,14 @@ class BazelResults:
                 self.undecided_labels.add(label)
 
     def add_attempt(self, label: str, subject: dict[str, Any], result: dict[str, Any]) -> None:
-        uris = (urlsplit(output.get("uri", "")) for output in result.get("testActionOutput", []) if output["name"] == "test.xml")
-        reports = [Path(decode_name(unquote(uri.path))) for uri in uris if uri.scheme == "file"]
-        self.attempts[label][f"{subject.get('shard')} {subject.get('run')}"] = (result.get("status", ""), reports)
+        attempt = Attempt(result.get("status", ""), list_outputs(result, "test.xml"), list_outputs(result, "test.log"))
+        self.attempts[label][f"{subject.get('shard')} {subject.get('run')}"] = attempt
 
     def add_summary(self, label: str, status: str | None) -> None:
-        failed_attempts = [attempt for attempt in self.attempts[label].values() if attempt[0] != "PASSED"]
+        failed_attempts = [attempt for attempt in self.attempts[label].values() if attempt.status != "PASSED"]
         if status in ("PASSED", "FLAKY"):
             self.undecided_labels.discard(label)
-        elif (
-            status == "FAILED"
-            and failed_attempts
-            and all(attempt_status == "FAILED" and has_only_quarantined_failures(reports) for attempt_status, reports in failed_attempts)
-        ):
+        elif status == "FAILED" and failed_attempts and all(map(is_quarantined, failed_attempts)):
             self.has_quarantined_failure = True
             self.undecided_labels.discard(label)
         elif status in ("FAILED", "TIMEOUT", "FAILED_TO_BUILD"):
@@ -100,7 +141,7 @@ class BazelResults:
             report_target(label, self.list_reports(label), has_passed=False)
 
     def list_reports(self, label: str) -> list[Path]:
-        return [report for _, reports in self.attempts[label].values() for report in reports]
+        return [report for attempt in self.attempts[label].values() for report in attempt.reports]
 
     def report_passes(self) -> None:
         for label in sorted(self.built_labels - self.failed_labels - self.undecided_labels):

@@ -23,11 +23,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the recipes with the real tools, and reads their reports as a worker does. A test is skipped if its tool is not on the path. */
 class RecipeResultsIT {
     private static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
+    private static final String LIB_DEPENDENCY = "<dependencies><dependency><groupId>example</groupId>"
+            + "<artifactId>lib</artifactId><version>1</version></dependency></dependencies>";
 
     @TempDir
     Path project;
@@ -84,12 +87,7 @@ class RecipeResultsIT {
                 "class LastIT { @org.junit.jupiter.api.Test void a() { Runtime.getRuntime().halt(0); } }");
         writeMavenModule("invalid", "CartTest", "not Java");
         writeMavenModule("integration", "CartIT", "");
-        writeFile(
-                "app/pom.xml",
-                formatPom(
-                        "app",
-                        "<dependencies><dependency><groupId>example</groupId>"
-                                + "<artifactId>lib</artifactId><version>1</version></dependency></dependencies>"));
+        writeFile("app/pom.xml", formatPom("app", LIB_DEPENDENCY));
 
         assertThat(runRecipe("maven.py build", 1, "app", "lib"))
                 .containsExactly("FAILED lib [CartTest#flaky]", "PASSED app []");
@@ -107,6 +105,70 @@ class RecipeResultsIT {
                         "FAILED crash []",
                         "FAILED invalid []",
                         "PASSED app []");
+    }
+
+    /** Surefire passes the session's properties, which the build cache extension reads, to the tests. */
+    @Test
+    void mavenCachesNothingAfterFailedOrSkippedTests() throws Exception {
+        writeMavenRoot(List.of("lib", "app"));
+        writeMavenModule("lib", "CartTest", "");
+        writeFile("app/pom.xml", formatPom("app", LIB_DEPENDENCY));
+        writeMavenTest("app", "AppTest", "", "assert Boolean.getBoolean(\"maven.build.cache.skipSave\");");
+
+        assertThat(runRecipe("maven.py build", 1, "app", "lib")).contains("PASSED app []");
+        assertThat(runRecipe("maven.py build", 0, "app")).containsExactly("PASSED app []");
+    }
+
+    @Test
+    void mavenReportsNoTestsWithABuildCacheThatAlwaysSaves() throws Exception {
+        writeMavenRoot(List.of());
+        writeProgram("mvn", "echo \"mvn $*\"");
+        writeFile(
+                ".mvn/extensions.xml",
+                "<extensions><extension><version>1.1.0</version><artifactId>maven-build-cache-extension</artifactId></extension></extensions>");
+
+        assertThat(runRecipe("maven.py build", 0, "*")).isEmpty();
+        assertThat(readOutput()).contains("use 1.2.0 or later");
+    }
+
+    @Test
+    void mavenDoesNotExcuseAFailureWhoseReportWasOverwritten() throws Exception {
+        writeMavenRoot(List.of("lib"));
+        writeMavenModule("lib", "CartTest", "");
+        writeFile("lib/pom.xml", formatPom("lib", """
+                <build><plugins><plugin><artifactId>maven-surefire-plugin</artifactId><configuration><runOrder>alphabetical</runOrder>
+                <statelessTestsetReporter implementation="org.apache.maven.plugin.surefire.extensions.junit5.JUnit5Xml30StatelessReporter">
+                <usePhrasedFileName>true</usePhrasedFileName></statelessTestsetReporter></configuration></plugin></plugins></build>
+                """));
+        writeMavenTest("lib", "GrossTest", "@DisplayName(\"Prices\")", "assert false;");
+        writeMavenTest("lib", "NetTest", "@DisplayName(\"Prices\")", "");
+        quarantinedTests = List.of("CartTest#flaky");
+
+        assertThat(runRecipe("maven.py build", 1, "lib")).containsExactly("FAILED lib [CartTest#flaky]");
+    }
+
+    /** The module {@code packaged} is a known issue: it should pass, but no POM names the output that it needs. */
+    @ParameterizedTest
+    @CsvSource({"named, 0, PASSED named []", "packaged, 1, FAILED packaged [AppTest#run]"})
+    void mavenRunsTheTestsOfADependencyThatAPathNames(String target, int expectedStatus, String expectedResult)
+            throws Exception {
+        writeMavenRoot(List.of("lib", target));
+        writeFile("lib/pom.xml", formatPom("lib", ""));
+        writeFile("lib/src/main/resources/readme.txt", "");
+        writeMavenTest("lib", "ApiTest", "", "new java.io.File(\"target/classes/openapi.json\").createNewFile();");
+        String properties = target.equals("named") ? "<properties><api>../lib/target/classes</api></properties>" : "";
+        writeFile(target + "/pom.xml", formatPom(target, properties + LIB_DEPENDENCY));
+        writeMavenTest(target, "AppTest", "", "assert getClass().getResource(\"/openapi.json\") != null;");
+
+        assertThat(runRecipe("maven.py build", expectedStatus, target)).containsExactly(expectedResult);
+    }
+
+    @Test
+    void mavenIgnoresAnErrorLineOfAPassedBuild() throws Exception {
+        writeMavenRoot(List.of());
+        writeProgram("mvn", "echo '[ERROR] Failed to execute goal a:b:c on project root: printed by a test'");
+
+        assertThat(runRecipe("maven.py build", 0, "*")).isEmpty();
     }
 
     @Test
@@ -134,6 +196,9 @@ class RecipeResultsIT {
                 script_test(name = 'defect', script = format_failures('flaky', 'real'))
                 script_test(name = 'crash', shard_count = 2,
                     script = 'touch $TEST_SHARD_STATUS_FILE; [ $TEST_SHARD_INDEX = 0 ] || kill -SEGV $$; ' + format_failures('flaky'))
+                script_test(name = 'stopped', script = 'echo "!!!! stopping after 1 failures !!!!"; ' + format_failures('flaky'))
+                script_test(name = 'panic', script = 'echo "panic: runtime error [recovered]"; ' + format_failures('flaky'))
+                script_test(name = 'unreported', script = 'echo "panic: runtime error"; exit 2')
                 filegroup(name = 'library')
                 filegroup(name = 'invalid', srcs = ['missing.c'])
                 """);
@@ -158,20 +223,22 @@ class RecipeResultsIT {
                             "FAILED //:crash [Cart#flaky, crash_shard_2/2]");
             assertThat(runRecipe("bazel/build.sh", 1, "//:flaky", "//:invalid"))
                     .containsExactly("FAILED //:invalid []", "PASSED //:flaky [Cart#flaky]");
+
+            quarantinedTests = List.of("Cart#flaky", "unreported", "./unreported");
+            assertThat(runRecipe("bazel/build.sh", 3, "//:stopped", "//:panic", "//:unreported"))
+                    .map(line -> line.replace("./", ""))
+                    .containsExactlyInAnyOrder(
+                            "FAILED //:stopped [Cart#flaky]",
+                            "FAILED //:panic [Cart#flaky]",
+                            "PASSED //:unreported [unreported]");
         } finally {
             runShell("bazel shutdown");
         }
     }
 
-    /** The program {@code jest} replays results that Jest 30.5.2 wrote, with their paths replaced and their stack traces shortened. */
     @Test
     void npmExcusesOnlyQuarantinedFailuresOfJest() throws Exception {
         assumeTrue(runShell("command -v npm") == 0, "npm is not on PATH");
-        writeProgram(
-                "jest",
-                "for last; do :; done; sed \"s|/workspace|$PWD|\" '" + CHECKOUT
-                        + "/worker/src/test/resources/jest/'$1.json >\"${last#--outputFile=}\"; exit 1");
-        writeFile("package.json", "{\"workspaces\":[\"*\"]}");
         Map<String, String> workspaces = Map.of(
                 "flaky", "'scripts':{'test':'true && jest flaky'}",
                 "teardown", "'scripts':{'test':'jest teardown'}",
@@ -179,20 +246,12 @@ class RecipeResultsIT {
                 "chain", "'scripts':{'test':'jest flaky --outputFile=$MERGEQ_TEST_REPORTS_DIRECTORY/a.json && true'}",
                 "invalid", "'scripts':{'build':'false'}",
                 "user", "'dependencies':{'invalid':'*'}");
-        for (Map.Entry<String, String> entry : workspaces.entrySet()) {
-            writeFile(
-                    entry.getKey() + "/package.json",
-                    ("{'version':'1.0.0','name':'" + entry.getKey() + "'," + entry.getValue() + "}")
-                            .replace('\'', '"'));
-        }
-        assertThat(runShell("npm install --package-lock-only")).isZero();
+        writeJestWorkspaces(workspaces);
 
         assertThat(runRecipe("npm.py build", 1, "flaky"))
                 .containsExactly("FAILED flaky [flaky/a.test.js#cart is flaky]");
 
-        quarantinedTests = workspaces.keySet().stream()
-                .map(name -> name + "/a.test.js#cart is flaky")
-                .toList();
+        quarantineJestTests(workspaces);
         assertThat(runRecipe("npm.py build", 0, "flaky"))
                 .containsExactly("PASSED flaky [flaky/a.test.js#cart is flaky]");
         assertThat(runRecipe("npm.py build", 1, "*"))
@@ -202,6 +261,25 @@ class RecipeResultsIT {
                         "PASSED flaky [flaky/a.test.js#cart is flaky]",
                         "FAILED post [post/a.test.js#cart is flaky]",
                         "FAILED teardown [teardown/a.test.js, teardown/a.test.js#cart is flaky]");
+    }
+
+    @Test
+    void npmExcusesNoFailureOfJestThatNoTestCaused() throws Exception {
+        assumeTrue(runShell("command -v npm") == 0, "npm is not on PATH");
+        Map<String, String> workspaces = Map.of(
+                "obsolete", "'scripts':{'test':'jest obsolete'}",
+                "uncovered", "'scripts':{'test':'echo Jest: Uncovered count for lines && jest flaky'}",
+                "strict-reporter", "'scripts':{'test':'jest flaky'}",
+                "other-reporter", "'scripts':{'test':'jest flaky'}");
+        writeJestWorkspaces(workspaces);
+        writeFile("strict-reporter/reporter.js", "module.exports = class { getLastError() {} };");
+        writeFile("other-reporter/reporter.js", "module.exports = class { onRunComplete() {} };");
+        quarantineJestTests(workspaces);
+
+        assertThat(runRecipe("npm.py build", 1, "*"))
+                .map(line -> line.replaceFirst(" \\[.*", ""))
+                .containsExactlyInAnyOrder(
+                        "FAILED obsolete", "FAILED uncovered", "FAILED strict-reporter", "PASSED other-reporter");
     }
 
     /** A rebuild after a flake skips the target of the root, and so may a check of the mainline. */
@@ -220,6 +298,36 @@ class RecipeResultsIT {
         assertThat(runShell("npm install --package-lock-only")).isZero();
 
         assertThat(runRecipe("npm.py build", 0, "app")).contains("PASSED app []");
+    }
+
+    /** The program {@code jest} replays what Jest 30 wrote, with its paths replaced, and its stack traces and configuration shortened. */
+    private void writeJestWorkspaces(Map<String, String> fieldsByWorkspace) throws Exception {
+        writeProgram("jest", """
+                replay() { sed "s|/workspace|$PWD|" '%s/worker/src/test/resources/jest/'"$1"; }
+                for last; do if [ "$last" = --debug ] && [ -f reporter.js ]; then replay debug.txt; fi; done
+                replay "$1.json" >"${last#--outputFile=}"; exit 1
+                """.formatted(CHECKOUT));
+        writeFile("package.json", "{\"workspaces\":[\"*\"]}");
+        for (Map.Entry<String, String> entry : fieldsByWorkspace.entrySet()) {
+            writeFile(
+                    entry.getKey() + "/package.json",
+                    ("{'version':'1.0.0','name':'" + entry.getKey() + "'," + entry.getValue() + "}")
+                            .replace('\'', '"'));
+        }
+        assertThat(runShell("npm install --package-lock-only")).isZero();
+    }
+
+    private void quarantineJestTests(Map<String, String> fieldsByWorkspace) {
+        quarantinedTests = fieldsByWorkspace.keySet().stream()
+                .map(name -> name + "/a.test.js#cart is flaky")
+                .toList();
+    }
+
+    private void writeMavenTest(String module, String testClass, String annotation, String body) throws IOException {
+        writeFile(
+                module + "/src/test/java/" + testClass + ".java",
+                "import org.junit.jupiter.api.*; %s class %s { @Test void run() throws Exception { %s } }"
+                        .formatted(annotation, testClass, body));
     }
 
     private void writeMavenRoot(List<String> modules) throws IOException {
