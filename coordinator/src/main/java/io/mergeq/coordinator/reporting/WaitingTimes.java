@@ -35,6 +35,13 @@ final class WaitingTimes {
     /** How many changes of a chain of dependencies are read to find the one that delayed the others. */
     private static final int MAX_CHAIN_LENGTH = 8;
 
+    /**
+     * When a change failed, or needed only its push.
+     *
+     * @param slotDelayMs how much earlier that could have been with a slot for every path
+     */
+    private record Readiness(long atMs, long slotDelayMs) {}
+
     private WaitingTimes() {}
 
     /** Returns times that add up to the latency, or none unless a build of the queue landed the change. */
@@ -47,11 +54,11 @@ final class WaitingTimes {
         RangeMap<Long, WaitCause> causes = classifyBuildTime(outcome, landing);
         FinalChangeSummary blocker = findBlocker(history, index, landing.spec(), passedAtMs);
         if (blocker != null) {
-            long unblockedAtMs = blocker.resolvedAtMs();
-            long delayMs = computeSlotDelayMs(history, blocker, MAX_CHAIN_LENGTH);
+            Readiness readiness = computeReadiness(history, blocker, MAX_CHAIN_LENGTH);
+            long unblockedAtMs = Math.max(passedAtMs, readiness.atMs());
             causes.put(Range.closedOpen(passedAtMs, unblockedAtMs), WaitCause.DEPENDENCIES);
             causes.put(
-                    Range.closedOpen(Math.max(passedAtMs, unblockedAtMs - delayMs), unblockedAtMs),
+                    Range.closedOpen(Math.max(passedAtMs, unblockedAtMs - readiness.slotDelayMs()), unblockedAtMs),
                     WaitCause.DEPENDENCY_SLOTS);
         }
         return sumTimesMs(causes, outcome);
@@ -99,28 +106,29 @@ final class WaitingTimes {
         return restartAtMs;
     }
 
-    /** Returns how much earlier the verdict of {@code change} could have come with a slot for every path. */
-    private static long computeSlotDelayMs(HistoryReader history, FinalChangeSummary change, int chainLength) {
-        ChangeOutcome outcome =
-                Objects.requireNonNull(history.findChange(change.id())).outcome();
+    private static Readiness computeReadiness(HistoryReader history, FinalChangeSummary change, int chainLength) {
+        ChangeOutcome outcome = Objects.requireNonNull(history.findChange(change.id())).outcome();
         BuildRecord deciding = findDecidingBuild(outcome);
         if (deciding == null) {
-            return 0;
+            return new Readiness(outcome.resolvedAtMs(), 0);
         }
-        long ownDelayMs = Maps.filterKeys(
-                        sumTimesMs(classifyBuildTime(outcome, deciding), outcome), WaitCause::isBudgetCost)
+        long ownDelayMs = Maps.filterKeys(sumTimesMs(classifyBuildTime(outcome, deciding), outcome), WaitCause::isBudgetCost)
                 .values()
                 .stream()
                 .mapToLong(Long::longValue)
                 .sum();
         long endMs = outcome.getEndMs(deciding);
-        FinalChangeSummary blocker =
-                chainLength > 1 ? findBlocker(history, change.index(), deciding.spec(), endMs) : null;
-        return blocker == null
-                ? ownDelayMs
-                : Math.min(
-                        blocker.resolvedAtMs() - endMs + ownDelayMs,
-                        computeSlotDelayMs(history, blocker, chainLength - 1));
+        FinalChangeSummary blocker = findBlocker(history, change.index(), deciding.spec(), endMs);
+        Readiness earlier = new Readiness(endMs, ownDelayMs);
+        if (blocker != null) {
+            earlier = chainLength > 1
+                    ? computeReadiness(history, blocker, chainLength - 1)
+                    : new Readiness(blocker.resolvedAtMs(), ownDelayMs);
+        }
+        long readyAtMs = Math.max(endMs, earlier.atMs());
+        long earliestAtMs = Math.max(endMs - ownDelayMs, earlier.atMs() - earlier.slotDelayMs());
+        // A failure needs no push, but it may need further builds.
+        return new Readiness(outcome.isLanded() ? readyAtMs : outcome.resolvedAtMs(), readyAtMs - earliestAtMs);
     }
 
     private static Map<WaitCause, Long> sumTimesMs(RangeMap<Long, WaitCause> causes, ChangeOutcome outcome) {

@@ -89,6 +89,23 @@ class StatisticsReporterTest {
     }
 
     @Test
+    void countsAPauseAsSuchForADependentToo() {
+        applyCommand(0, new Control.PauseLanding("release", "admin"));
+        submitChange(0, "a", "x");
+        submitChange(0, "b", "x");
+        fundBuild(0, "a");
+        fundBuild(0, "b");
+        finishBuild(10, 2, BuildResult.PASSED);
+        finishBuild(30, 1, BuildResult.PASSED);
+        applyCommand(1_030, new Control.ResumeLanding("admin"));
+
+        assertThat(reporter.computeStatistics().waitingTimes())
+                .filteredOn(time -> time.meanMs() > 0)
+                .map(time -> time.cause() + " " + time.meanMs())
+                .containsExactly("DEPENDENCIES 10", "LANDING_BUILD 20", "PUSH_OR_PAUSE 1000");
+    }
+
+    @Test
     void countsTheChecksThatEndedInTheRange() {
         submitChange(0, "a", "x");
         for (long number = 1; number <= 400; number++) {
