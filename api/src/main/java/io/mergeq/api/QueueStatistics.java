@@ -79,7 +79,7 @@ public record QueueStatistics(
     /** Percentiles of the submit-to-land latency of the changes that landed in one interval. */
     public record Latency(long startAtMs, long endAtMs, int landedCount, long p50Ms, long p90Ms, long p99Ms) {}
 
-    /** The slots that one kind of build holds now, and the slot time that it took for the final changes or, for checks, in their period. */
+    /** The slots that one kind of build holds now, and the slot time that it took in the period of the final changes. */
     public record BudgetUse(BuildDetail.Kind kind, long runningCount, long cancellingCount, long recentBuildMs) {}
 
     /** A target of {@code pendingCount} changes. {@code dependencyCount} pairs of pending changes conflict on it. */

@@ -34,7 +34,7 @@ public record WhatIfReport(
     public record Result(
             int budget, @Nullable Figures figures, @Nullable String failure) {}
 
-    /** The submit-to-land latency of the period's landed changes, and the slot time of all its changes up to their verdicts. */
+    /** The submit-to-land latency of the period's landed changes, and the slot time of all its builds. */
     public record Figures(int landedCount, long meanMs, long p50Ms, long p99Ms, long buildMinutes) {}
 
     public static WhatIfReport createRefusal(String refusal) {

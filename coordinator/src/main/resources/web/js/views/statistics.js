@@ -21,7 +21,7 @@ function createTotals({ latency, outcome_count: finalCount, budget_use: budgetUs
     ["p50", "p90", "p99"].map((name) =>
       createMetric(`Latency ${name}`, latency ? formatDuration(latency[`${name}_ms`]) : "–", "submit to land"),
     ),
-    createMetric("Build minutes", formatCount(Math.round(slotMs / 60000)), "of those changes and of checks"),
+    createMetric("Build minutes", formatCount(Math.round(slotMs / 60000)), "of all builds in the period"),
   );
 }
 

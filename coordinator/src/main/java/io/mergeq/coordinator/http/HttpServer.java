@@ -21,9 +21,9 @@ import io.mergeq.coordinator.monitoring.QueueMonitor;
 import io.mergeq.coordinator.notifications.Notifier;
 import io.mergeq.coordinator.notifications.ReceiverAdministration;
 import io.mergeq.coordinator.queues.QueueDirectory;
-import io.mergeq.coordinator.reporting.MainlineCheckTimes;
 import io.mergeq.coordinator.reporting.QueueDescriber;
 import io.mergeq.coordinator.reporting.QueueReporters;
+import io.mergeq.coordinator.reporting.SlotTimeSums;
 import io.mergeq.coordinator.submission.PendingChangeLimit;
 import io.mergeq.coordinator.whatif.WhatIfService;
 import io.mergeq.git.PushAccessCheck;
@@ -178,8 +178,8 @@ public final class HttpServer implements AutoCloseable {
         new CiTrialRoutes(access).registerRoutes(router);
         new CiRunRoutes(access).registerRoutes(router);
 
-        MainlineCheckTimes checkTimes = new MainlineCheckTimes();
-        var reporters = new QueueCache<>(service, queue -> QueueReporters.create(queue, health, checkTimes, clock));
+        SlotTimeSums slotTimes = new SlotTimeSums();
+        var reporters = new QueueCache<>(service, queue -> QueueReporters.create(queue, health, slotTimes, clock));
         new ChangeRoutes(access, reads, watcher, reporters).registerRoutes(router);
         new ChangeListRoutes(service, access).registerRoutes(router);
         new ChangeSearchRoutes(access, reads, reporters, clock).registerRoutes(router);

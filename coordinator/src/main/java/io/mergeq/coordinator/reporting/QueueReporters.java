@@ -8,12 +8,12 @@ import java.time.Clock;
 public record QueueReporters(
         ChangeExplainer explainer, ChangeSearch search, StatisticsReporter statistics, TestReporter tests) {
     public static QueueReporters create(
-            QueueService service, ClusterHealth health, MainlineCheckTimes checkTimes, Clock clock) {
+            QueueService service, ClusterHealth health, SlotTimeSums slotTimes, Clock clock) {
         RecentOutcomes outcomes = new RecentOutcomes(service::getHistory);
         return new QueueReporters(
                 new ChangeExplainer(service, health.forQueue(service.getQueueName()), outcomes, clock),
                 new ChangeSearch(service, outcomes),
-                new StatisticsReporter(service, outcomes, checkTimes),
+                new StatisticsReporter(service, outcomes, slotTimes),
                 new TestReporter(service, outcomes));
     }
 }

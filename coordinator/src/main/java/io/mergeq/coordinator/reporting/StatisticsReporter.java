@@ -22,14 +22,14 @@ import java.util.stream.Stream;
 public final class StatisticsReporter {
     private final QueueService service;
     private final RecentOutcomes outcomes;
-    private final MainlineCheckTimes checkTimes;
+    private final SlotTimeSums slotTimes;
 
     private record StateCopy(List<ChangeSpec> changes, List<RunRecord> runs) {}
 
-    public StatisticsReporter(QueueService service, RecentOutcomes outcomes, MainlineCheckTimes checkTimes) {
+    public StatisticsReporter(QueueService service, RecentOutcomes outcomes, SlotTimeSums slotTimes) {
         this.service = service;
         this.outcomes = outcomes;
-        this.checkTimes = checkTimes;
+        this.slotTimes = slotTimes;
     }
 
     /** Covers the latest final changes. */
@@ -58,13 +58,16 @@ public final class StatisticsReporter {
                 digests.stream().filter(digest -> digest.sample().landed()).toList();
         LatencyStatistics latencies = new LatencyStatistics(
                 landed.stream().map(OutcomeDigest::summary).toList(), selection);
+        Map<BuildKind, Long> loggedTimesMs =
+                slotTimes.computeTimesMs(service.getHistory(), service.getQueueName(), range);
         return new QueueStatistics(
                 Math.toIntExact(selection.totalCount()),
                 digests.size(),
                 latencies.computeTotal(),
                 latencies.computeHistory(),
                 Stream.of(BuildKind.values())
-                        .map(kind -> computeBudgetUse(kind, state.runs(), computeBuildTimeMs(kind, selection, range)))
+                        .map(kind -> computeBudgetUse(
+                                kind, state.runs(), computeBuildTimeMs(kind, selection, loggedTimesMs)))
                         .toList(),
                 TargetStatistics.findContendedTargets(state.changes()),
                 TargetStatistics.findFlakyTargets(landed, selection),
@@ -76,12 +79,14 @@ public final class StatisticsReporter {
                 TargetStatistics.findAllTargetsCauses(selection));
     }
 
-    private long computeBuildTimeMs(BuildKind kind, OutcomeSelection selection, TimeRange range) {
-        return kind == BuildKind.MAINLINE_CHECK
-                ? checkTimes.computeTimeMs(service.getHistory(), service.getQueueName(), range)
-                : selection.scaleTotal(selection.digests().stream()
+    /** Events expire, and final changes lack some builds, so the greater of their sums is the better one. */
+    private static long computeBuildTimeMs(
+            BuildKind kind, OutcomeSelection selection, Map<BuildKind, Long> loggedTimesMs) {
+        return Math.max(
+                loggedTimesMs.getOrDefault(kind, 0L),
+                selection.scaleTotal(selection.digests().stream()
                         .mapToLong(digest -> digest.buildTimesMs().getOrDefault(kind, 0L))
-                        .sum());
+                        .sum()));
     }
 
     private static List<WaitingTime> computeWaitingTimes(List<OutcomeDigest> landed) {

@@ -107,12 +107,14 @@ final class WaitingTimes {
     }
 
     private static Readiness computeReadiness(HistoryReader history, FinalChangeSummary change, int chainLength) {
-        ChangeOutcome outcome = Objects.requireNonNull(history.findChange(change.id())).outcome();
+        ChangeOutcome outcome =
+                Objects.requireNonNull(history.findChange(change.id())).outcome();
         BuildRecord deciding = findDecidingBuild(outcome);
         if (deciding == null) {
             return new Readiness(outcome.resolvedAtMs(), 0);
         }
-        long ownDelayMs = Maps.filterKeys(sumTimesMs(classifyBuildTime(outcome, deciding), outcome), WaitCause::isBudgetCost)
+        long ownDelayMs = Maps.filterKeys(
+                        sumTimesMs(classifyBuildTime(outcome, deciding), outcome), WaitCause::isBudgetCost)
                 .values()
                 .stream()
                 .mapToLong(Long::longValue)

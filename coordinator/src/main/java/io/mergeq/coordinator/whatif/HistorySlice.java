@@ -2,6 +2,7 @@ package io.mergeq.coordinator.whatif;
 
 import com.google.common.math.LongMath;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.reporting.SlotTimeSums;
 import io.mergeq.coordinator.reporting.TimeRange;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
@@ -154,10 +155,11 @@ final class HistorySlice {
             // A pause that is still in effect would never let the replay finish.
             controls.addLast(new RecordedCluster.TimedControl(endMs, queue.value(), "resume", null));
         });
-        SlotTimes times = SlotTimes.readTimes(history, range.untilMs());
+        EventSample times = EventSample.readSample(history, range.untilMs());
         return new RecordedCluster(
                 policy,
                 state.workerSlotCounts(),
+                new SlotTimeSums().computeTotalMs(history, range),
                 times.cancelDelayMs(),
                 times.mainlineCheckMs(),
                 budgetsByTimeMs,

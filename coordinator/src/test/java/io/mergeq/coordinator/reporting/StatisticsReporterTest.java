@@ -36,7 +36,7 @@ class StatisticsReporterTest {
     private static final SessionId SESSION = new SessionId("session");
 
     private final InMemoryQueueService service = new InMemoryQueueService();
-    private final MainlineCheckTimes checkTimes = new MainlineCheckTimes();
+    private final SlotTimeSums slotTimes = new SlotTimeSums();
     private final StatisticsReporter reporter = createReporter(service);
 
     @BeforeEach
@@ -103,6 +103,17 @@ class StatisticsReporterTest {
                 .filteredOn(time -> time.meanMs() > 0)
                 .map(time -> time.cause() + " " + time.meanMs())
                 .containsExactly("DEPENDENCIES 10", "LANDING_BUILD 20", "PUSH_OR_PAUSE 1000");
+    }
+
+    @Test
+    void countsTheSlotTimeOfABuildUntilItStops() {
+        submitChange(0, "a", "x");
+        fundBuild(0, "a");
+        applyCommand(10, new Command.CancelChange(new ChangeId("a"), "author", false));
+        finishBuild(50, 1, BuildResult.CANCELLED);
+
+        assertThat(reporter.computeStatistics().budgetUse())
+                .contains(new QueueStatistics.BudgetUse(BuildDetail.Kind.SPECULATIVE, 0, 0, 50));
     }
 
     @Test
@@ -176,7 +187,7 @@ class StatisticsReporterTest {
     }
 
     private StatisticsReporter createReporter(QueueService queue) {
-        return new StatisticsReporter(queue, new RecentOutcomes(queue::getHistory), checkTimes);
+        return new StatisticsReporter(queue, new RecentOutcomes(queue::getHistory), slotTimes);
     }
 
     private void submitChange(long timeMs, String id, String... targets) {

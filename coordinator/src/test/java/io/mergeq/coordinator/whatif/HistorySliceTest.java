@@ -64,6 +64,7 @@ class HistorySliceTest {
 
         assertThat(cluster.budgetsByTimeMs()).isEqualTo(Map.of(0L, 10, 9_000L, 3));
         assertThat(cluster.workerSlotCounts()).containsExactly(4);
+        assertThat(cluster.slotTimeMs()).isEqualTo(8_000);
         assertThat(cluster.cancelDelayMs()).isEqualTo(7_000);
         assertThat(cluster.controls())
                 .map(control -> control.type() + " " + control.timeMs())

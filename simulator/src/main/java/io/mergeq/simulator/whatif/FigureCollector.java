@@ -11,11 +11,9 @@ import java.util.function.ToLongFunction;
 /** Computes the figures of the recorded changes and of the replayed ones alike. */
 final class FigureCollector {
     private final List<Long> latenciesMs = new ArrayList<>();
-    private double slotMs;
 
     /** {@code qualifiedAtMs} is on the clock of {@code ending}. */
     void addChange(long qualifiedAtMs, RecordedChange.Ending ending) {
-        slotMs += (double) ending.slotMs();
         if (ending.state() == FinalState.LANDED) {
             latenciesMs.add(ending.resolvedAtMs() - qualifiedAtMs);
         }
@@ -26,13 +24,13 @@ final class FigureCollector {
     }
 
     /** At least one change must have landed. */
-    Figures computeFigures(double slotsPerBuild) {
+    Figures computeFigures(double slotTimeMs) {
         return new Figures(
                 latenciesMs.size(),
                 Math.round(Stats.meanOf(latenciesMs)),
                 Math.round(Quantiles.median().compute(latenciesMs)),
                 Math.round(Quantiles.percentiles().index(99).compute(latenciesMs)),
-                Math.round(slotMs * slotsPerBuild / 60_000));
+                Math.round(slotTimeMs / 60_000));
     }
 
     /** Returns the median of each figure over {@code runs}. */

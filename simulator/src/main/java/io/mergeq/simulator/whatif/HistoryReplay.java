@@ -8,6 +8,8 @@ import io.mergeq.api.WhatIfReport;
 import io.mergeq.api.WhatIfReport.Figures;
 import io.mergeq.api.WhatIfReport.Result;
 import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildSpec;
 import io.mergeq.core.model.ChangeOutcome;
 import io.mergeq.planner.Policy;
 import io.mergeq.simulator.QueueStalledException;
@@ -61,8 +63,10 @@ public final class HistoryReplay {
     public HistoryReplay(RecordedCluster cluster, Collection<RecordedChange> changes) {
         FigureCollector figures = new FigureCollector();
         Multiset<Integer> budgets = TreeMultiset.create();
+        long retainedSlotMs = 0;
         for (RecordedChange change : changes) {
             if (change.isMeasured()) {
+                retainedSlotMs += Objects.requireNonNull(change.ending()).slotMs();
                 figures.addChange(
                         change.acceptedAtMs() - change.admissionDelayMs(), Objects.requireNonNull(change.ending()));
                 budgets.add(cluster.getBudgetAt(change.acceptedAtMs()));
@@ -85,7 +89,10 @@ public final class HistoryReplay {
                 .filter(value -> value > 0)
                 .findFirst()
                 .orElse(Integer.MAX_VALUE);
-        recorded = new Result((int) Math.max(1, Math.min(budget, farmSlotCount)), figures.computeFigures(1), null);
+        recorded = new Result(
+                (int) Math.max(1, Math.min(budget, farmSlotCount)),
+                figures.computeFigures((double) Math.max(cluster.slotTimeMs(), retainedSlotMs)),
+                null);
         caveats = new Caveats(
                 recorded,
                 List.copyOf(budgets.elementSet()),
@@ -160,11 +167,11 @@ public final class HistoryReplay {
                 new Workload(workload.header().withBudgetAndSeed(buildCount, seed), workload.changes()),
                 inferred.setup(),
                 queue -> policy.createPlanner(queue, List.of()),
-                transition -> transition.events().forEach(observer::observeEvent));
+                transition -> transition.events().forEach(event -> observer.observeEvent(transition.timeMs(), event)));
         if (observer.figures.getLandedCount() == 0) {
             throw new RefusalException("no change of the period landed");
         }
-        return observer.figures.computeFigures(slotsPerBuild);
+        return observer.figures.computeFigures(observer.slotTimeMs * slotsPerBuild);
     }
 
     /** Follows the events of one simulation. */
@@ -173,19 +180,35 @@ public final class HistoryReplay {
         private final IntConsumer finalCountListener;
         private int acceptedCount;
         private int finalCount;
+        private int measuredPendingCount;
+        private long slotTimeMs;
 
         RunObserver(IntConsumer finalCountListener) {
             this.finalCountListener = finalCountListener;
         }
 
-        void observeEvent(QueueEvent event) {
-            if (event instanceof QueueEvent.ChangeAccepted && ++acceptedCount - finalCount > maxPendingCount) {
-                throw new RefusalException(
-                        "the queue does not keep up: more than " + maxPendingCount + " changes wait at once");
+        /** A check of the mainline belongs to no change, and counts while a measured one is pending. */
+        private boolean isMeasured(BuildSpec build) {
+            return build.kind() == BuildKind.MAINLINE_CHECK
+                    ? measuredPendingCount > 0
+                    : admissionDelaysMs.containsKey(build.head().value());
+        }
+
+        void observeEvent(long timeMs, QueueEvent event) {
+            if (event instanceof QueueEvent.ChangeAccepted accepted) {
+                measuredPendingCount +=
+                        admissionDelaysMs.containsKey(accepted.spec().id().value()) ? 1 : 0;
+                if (++acceptedCount - finalCount > maxPendingCount) {
+                    throw new RefusalException(
+                            "the queue does not keep up: more than " + maxPendingCount + " changes wait at once");
+                }
+            } else if (event instanceof QueueEvent.BuildFinished finished && isMeasured(finished.build())) {
+                slotTimeMs += timeMs - finished.build().fundedAtMs();
             } else if (event instanceof QueueEvent.ChangeResolved resolved) {
                 ChangeOutcome outcome = resolved.outcome();
                 Long delayMs = admissionDelaysMs.get(outcome.spec().id().value());
                 if (delayMs != null) {
+                    measuredPendingCount--;
                     figures.addChange(outcome.acceptedAtMs() - delayMs, RecordedChange.Ending.of(outcome));
                 }
                 finalCountListener.accept(++finalCount);

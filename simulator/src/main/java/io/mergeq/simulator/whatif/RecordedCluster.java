@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What a replay needs of the cluster, besides its changes. Times are on the cluster's clock.
  *
  * @param workerSlotCounts the slots of each worker that is connected now
+ * @param slotTimeMs that of the builds that ended in the period, as far as their events are retained
  * @param cancelDelayMs how long a cancelled build held its slot on average
  * @param mainlineCheckMs the mean duration of a passed check of the mainline, or null if none is known
  * @param budgetsByTimeMs each budget from the time at which it was set. The first key is 0
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record RecordedCluster(
         Policy policy,
         List<Integer> workerSlotCounts,
+        long slotTimeMs,
         long cancelDelayMs,
         @Nullable Long mainlineCheckMs,
         NavigableMap<Long, Integer> budgetsByTimeMs,

@@ -123,7 +123,7 @@ class HistoryReplayTest {
     private static RecordedCluster createCluster(
             Policy policy, int slotCount, List<RecordedCluster.TimedControl> controls) {
         return new RecordedCluster(
-                policy, List.of(slotCount), 0, null, new TreeMap<>(Map.of(0L, 800)), Map.of(), controls);
+                policy, List.of(slotCount), 0, 0, null, new TreeMap<>(Map.of(0L, 800)), Map.of(), controls);
     }
 
     private static List<RecordedChange> createChanges(int count, String target) {

@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
  * @param cancelDelayMs from a cancel request to the end of its build; 0 if the sample has none
  * @param mainlineCheckMs the duration of a passed check of the mainline; null if the sample has none
  */
-record SlotTimes(long cancelDelayMs, @Nullable Long mainlineCheckMs) {
+record EventSample(long cancelDelayMs, @Nullable Long mainlineCheckMs) {
     private static final int SAMPLE_EVENT_COUNT = 50_000;
     private static final int EVENTS_PER_READ = 256;
 
     /** Samples the events before {@code untilMs}, or the oldest retained ones if those have expired. */
-    static SlotTimes readTimes(HistoryReader history, long untilMs) {
+    static EventSample readSample(HistoryReader history, long untilMs) {
         Map<BuildId, Long> cancelledAtMs = new HashMap<>();
         List<Long> cancelDelaysMs = new ArrayList<>();
         List<Long> checkDurationsMs = new ArrayList<>();
@@ -55,7 +55,7 @@ record SlotTimes(long cancelDelayMs, @Nullable Long mainlineCheckMs) {
         } catch (CursorExpiredException e) {
             // The oldest events expired during the scan, which leaves a smaller sample.
         }
-        return new SlotTimes(
+        return new EventSample(
                 Objects.requireNonNullElse(computeMean(cancelDelaysMs), 0L), computeMean(checkDurationsMs));
     }
 
