@@ -36,7 +36,7 @@ submission, or a tag that was pushed before it can be missing.
 | --- | --- |
 | List for every build | Kept below 100 tags. A change has about five builds |
 | Reuse a listing for some seconds, or let the leader poll a digest | Not built. Both miss a tag that was pushed just before the submission |
-| List at submission, and store the digest and the time in the change | Chosen. A worker lists only if its tags have another digest and may be older |
+| List at submission, and store the digest and the time in the change | Chosen. A worker lists only if its tags have another digest, and it has not listed them for this or a later submission |
 
 A direct push can bring a tag that the mainline then needs, which no submission has seen. A worker therefore also lists after a commit without
 mergeq's trailer. Repeating a failed build whose tags were stale was rejected: where every landing is tagged, a defective change would never fail.

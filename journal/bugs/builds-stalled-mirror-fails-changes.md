@@ -18,6 +18,16 @@ A passed check does not clear it; only a fetch for the same change does, or a mi
 | The coordinator corrects the report | The worker's activity log would disagree with the queue, and a CI job reports only once |
 | The worker asks a coordinator, which fetches that one commit from beside the primary | Chosen. It accepts only relative URLs, so a worker cannot make it call another host |
 
+**Tags.** With 100 tags or more, a worker reused a listing for every change that had been submitted before it, also after the mirror had caught up. A listing now covers only the submissions up to the newest one
+whose commits the mirror had at that time. `CheckoutContentTest.listingOfALaggingMirrorIsNotReusedForALaterSubmission` shows it.
+
+A mirror that has a change's commits can still lack a tag that was pushed after them, and `buildBehindALaggingMirrorHasATagThatIsNewerThanItsCommits` is expected to fail. Neither option was built:
+
+| Option | Problem |
+| --- | --- |
+| Wait until the mirror has the change's pin | A mirror that copies only branches and tags would stop every build |
+| Wait until the mirror's tags equal the primary's | So would one that filters tags, and where every landing is tagged they are seldom equal |
+
 **Not fixed.** An object that a lagging Git LFS server lacks still fails the build. The manual says to name the primary's server.
 
 **Tests.** `CommandBuildExecutorTest.commitThatALaggingMirrorLacksIsAProblemOfTheWorker`, which replaces `buildOfACommitThatTheRemoteLacksIsLost`, and

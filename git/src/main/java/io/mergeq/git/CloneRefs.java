@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import io.mergeq.core.model.BuildRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The refs that a build expects of an ordinary clone: the tags, and the default branch under its local and remote names. */
@@ -36,11 +38,20 @@ public final class CloneRefs {
     private @Nullable LocalTags localTags;
     private volatile @Nullable FetchedTags fetchedTags;
 
-    /** The result of the latest update, which started after {@code fundedAtMs} on the leader's clock. */
-    private record FetchedTags(int generation, String digest, long fundedAtMs, String mainlineCommit) {
+    /**
+     * The result of the latest update.
+     *
+     * @param newestVersion that of the newest change whose commits the remote had at an update. The time of the update does not show how
+     *     current its tags are, because the remote may be a mirror that lags
+     */
+    private record FetchedTags(
+            int generation, String digest, @Nullable TagVersion newestVersion, String mainlineCommit) {
         boolean coversVersion(TagVersion version) {
             return digest.equals(version.digest())
-                    || version.listedAtMs() + MAX_COORDINATOR_CLOCK_SKEW.toMillis() < fundedAtMs;
+                    || (newestVersion != null
+                            && (newestVersion.digest().equals(version.digest())
+                                    || version.listedAtMs() + MAX_COORDINATOR_CLOCK_SKEW.toMillis()
+                                            < newestVersion.listedAtMs()));
         }
     }
 
@@ -81,20 +92,24 @@ public final class CloneRefs {
             mirror.fetchCommits(commits);
             Optional<FetchedTags> known = findCoveringTags(request);
             if (known.isEmpty() || hasDirectPush(known.get().mainlineCommit(), mainlineCommit)) {
-                updateRefs(requestNs, request.fundedAtMs(), mainlineCommit);
+                updateRefs(requestNs, findTagVersion(request), mainlineCommit);
             }
         } finally {
             listings.forEach(listing -> listing.cancel(true));
         }
     }
 
-    private void updateRefs(long requestNs, long fundedAtMs, String mainlineCommit) throws GitException {
+    private void updateRefs(long requestNs, @Nullable TagVersion version, String mainlineCommit) throws GitException {
         listDefaultBranch(requestNs);
         GitTask.runWithLock(lock, () -> {
             int generation = mirror.getGeneration();
             updateTags(listRemoteTags(requestNs));
+            TagVersion newestVersion = Stream.of(version, fetchedTags == null ? null : fetchedTags.newestVersion())
+                    .filter(Objects::nonNull)
+                    .max(Comparator.comparingLong(TagVersion::listedAtMs))
+                    .orElse(null);
             fetchedTags =
-                    new FetchedTags(generation, computeDigest(getLocalTags().lines()), fundedAtMs, mainlineCommit);
+                    new FetchedTags(generation, computeDigest(getLocalTags().lines()), newestVersion, mainlineCommit);
             return true;
         });
     }
@@ -123,13 +138,17 @@ public final class CloneRefs {
 
     /** Returns the latest update, if it has the tags that existed at the submission of the head of {@code request}. */
     private Optional<FetchedTags> findCoveringTags(BuildRequest request) {
-        TagVersion version = request.changes().isEmpty()
-                ? null
-                : GitChange.fromPayload(request.head().payload()).tagVersion();
+        TagVersion version = findTagVersion(request);
         return Optional.ofNullable(fetchedTags)
                 .filter(known -> version != null
                         && known.generation() == mirror.getGeneration()
                         && known.coversVersion(version));
+    }
+
+    private static @Nullable TagVersion findTagVersion(BuildRequest request) {
+        return request.changes().isEmpty()
+                ? null
+                : GitChange.fromPayload(request.head().payload()).tagVersion();
     }
 
     /** A commit that bypassed the queue may need tags that are newer than every submission. */

@@ -2,6 +2,7 @@ package io.mergeq.worker.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -23,6 +24,7 @@ import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.SquashedMessage;
 import io.mergeq.git.SubmoduleMirrors;
+import io.mergeq.git.TagVersion;
 import io.mergeq.git.testing.GitHttpServer;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
@@ -87,13 +89,7 @@ class CheckoutContentTest {
     @Test
     void listsManyTagsOnlyAfterASubmissionWithOthersOrADirectPush() throws IOException {
         GitChange change = remote.createBranch("a", Map.of("a", "1"));
-        remote.getRemoteGit()
-                .runWithInput(
-                        IntStream.range(0, 100)
-                                .mapToObj(index -> "create refs/tags/v" + index + " main\n")
-                                .collect(Collectors.joining()),
-                        "update-ref",
-                        "--stdin");
+        createManyTags();
         CloneRefs coordinatorRefs =
                 Mirror.open(directory.resolve("coordinator"), remote.getUrl()).getCloneRefs();
         GitChange earlier =
@@ -114,6 +110,41 @@ class CheckoutContentTest {
             assertThat(runBuild(fixture, later)).endsWith("\n101\nmergeq: passed\n");
             remote.pushToMainline(Map.of("version", "2"));
             assertThat(runBuild(fixture, later)).endsWith("\n102\nmergeq: passed\n");
+        }
+    }
+
+    /** The fixture funds each build at time 0, so both submissions precede the first listing. */
+    @Test
+    void listingOfALaggingMirrorIsNotReusedForALaterSubmission() throws IOException {
+        createManyTags();
+        GitChange earlier = remote.createBranch("a", Map.of("a", "1")).withTagVersion(new TagVersion("old", -120_000));
+        Path laggingMirror = directory.resolve("lagging.git");
+        try (ExecutorFixture fixture = createMirrorFixture(laggingMirror)) {
+            remote.getRemoteGit().runCommand("tag", "new", "main");
+            GitChange later = remote.createBranch("b", Map.of("b", "1")).withTagVersion(new TagVersion("new", -60_000));
+            assertThat(runBuild(fixture, earlier)).endsWith("\n100\nmergeq: passed\n");
+
+            new Git(laggingMirror).runCommand("fetch");
+            assertThat(runBuild(fixture, later)).endsWith("\n101\nmergeq: passed\n");
+
+            new Git(laggingMirror).runCommand("tag", "unlisted", "main");
+            assertThat(runBuild(fixture, later)).endsWith("\n101\nmergeq: passed\n");
+            assertThat(runBuild(fixture, earlier)).endsWith("\n101\nmergeq: passed\n");
+        }
+    }
+
+    /** An open bug: see journal/bugs/builds-stalled-mirror-fails-changes.md. */
+    @Test
+    void buildBehindALaggingMirrorHasATagThatIsNewerThanItsCommits() throws IOException {
+        GitChange change = remote.createBranch("a", Map.of("a", "1"));
+        try (ExecutorFixture fixture = createMirrorFixture(directory.resolve("lagging.git"))) {
+            remote.getRemoteGit().runCommand("tag", "new", "main");
+
+            String log = runBuild(fixture, change);
+
+            assertThatThrownBy(() -> assertThat(log).doesNotEndWith("\n0\nmergeq: passed\n"))
+                    .as("expected to fail")
+                    .isInstanceOf(AssertionError.class);
         }
     }
 
@@ -623,6 +654,25 @@ class CheckoutContentTest {
         var change = new BuildRequest.TreeChange(new ChangeId("a"), new Payload("git/1", "", message, List.of()));
         return fixture.startTree(null, BuildKind.SPECULATIVE, remote.resolveRevision("main"), List.of(change))
                 .awaitReport();
+    }
+
+    private void createManyTags() throws IOException {
+        remote.getRemoteGit()
+                .runWithInput(
+                        IntStream.range(0, 100)
+                                .mapToObj(index -> "create refs/tags/v" + index + " main\n")
+                                .collect(Collectors.joining()),
+                        "update-ref",
+                        "--stdin");
+    }
+
+    /** Returns a worker that counts the tags, and reads from a copy of the remote at {@code laggingMirror}. */
+    private ExecutorFixture createMirrorFixture(Path laggingMirror) throws IOException {
+        new Git(directory).runCommand("clone", "--mirror", "--no-local", remote.getUrl(), laggingMirror.toString());
+        return new ExecutorFixture(
+                directory.resolve("worker"),
+                new BuildConfig(laggingMirror.toString(), "git tag | wc -l", ExecutorFixture.LONG_DURATION),
+                Duration.ZERO);
     }
 
     private String runBuild(ExecutorFixture fixture, GitChange... changes) throws IOException {
