@@ -20,7 +20,7 @@ each transition with a restored replica. On the first run, 213 of 300 seeds fail
 `InteractionTest` has a test of each that failed before its fix. Four of the defects that reading found had not appeared in 400 seeds.
 
 The orphan's defect also exists under rules version 4, whose results are fixed: 1 of 6,000 seeds still shows it before the upgrade. It needs one force-push
-that lands a container whose contained change has a stack child.
+that lands a container whose contained change has a stack child. `InteractionTest.stackChildFailsWithItsParentUnderRulesVersion4` is expected to fail.
 
 One seed ended in a cycle: a child that the mainline had displaced blocked the former dependency of its suspected parent. That is no defect, because the leader allows
 overtaking once no fault remains. The test now does the same.

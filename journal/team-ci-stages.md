@@ -17,6 +17,17 @@ Without the option, the problem now names it. Runs that are already stuck end wh
 **Without the option.** Once the other checks have been silent for `start_timeout`, the leader finishes the run as failed with `keepsSlot`, and the same command charges its branch to an adopted run.
 That reuses the runs that a restore charges, where a run with both a result and a slot would have been a new state for every rule. The verdict follows while slots are left, and a release no longer discards the failure.
 
+**No release is safe without an option.** A CI that queues the next check without a status, and starts it an hour later, reports exactly the same until then. A slot that was reused meanwhile breaks P3.
+
+| Evidence that the check was skipped | Counterexample |
+| --- | --- |
+| In every earlier run, it began only after the other had passed | Its machines always have a longer backlog than the other check takes |
+| It has since started in a run that was pushed later | The CI takes the newest run first, or has priorities |
+| The branch has been deleted | A queued job fetches the commit, or starts and then fails |
+
+The first two together would fail only on a rare CI, but would make P3 rest on a guess that the operator has not made. None was built.
+`CiSimulationTest.failedStageReleasesItsSlotUnderDefaultSettings` is expected to fail, and `checkThatWaitsUnreportedAfterAFailureKeepsItsSlot` has the other CI.
+
 **A CI that dies during a run** leaves a `pending` status. A fixed threshold would fit neither builds of one minute nor those of three hours, so the problem appears after three times the longest of the last 100 passed runs. It releases nothing.
 
 **Limit.** If the only required check is that of the last stage, a failed run reports nothing at all, and the option cannot help.

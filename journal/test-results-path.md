@@ -57,7 +57,7 @@ With Surefire 2.12.4, 2.22.2 and 3.2.5, a module with a quarantined failure pass
 ## Bazel and Jest
 
 - Wrong guess: the build events have a test's exit status. Those of 7.7.1 do not, so a crash after a complete report looks like that report's failure. `--run_under` would reveal it,
-  but replaces the team's own and changes every cache key.
+  but replaces the team's own and changes every cache key. The last case of `RecipeResultsIT.bazelExcusesOnlyQuarantinedFailures` is expected to fail.
 - A nonzero status of an npm script does not show that the rest of it ran. npm appends options to a script's last command, so a result file proves that Jest was reached. Jest's own JSON needs no
   `jest-junit`, and shows errors of a file. A missed coverage threshold appears only in the output.
 - The recipes need the names of tests in Python too. `RecipeResultsIT` compares both implementations on all recorded reports.

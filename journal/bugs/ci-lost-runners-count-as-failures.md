@@ -24,6 +24,7 @@ without this, seed 2 fails a valid change.
 | The CI's own report | A commit status `error` and a cancelled job already count as no result. GitHub concludes a lost job with `failure`; its annotation's text is undocumented and costs a request for each failure |
 
 **Limits.** A loss of one run, or of runs that all started within 2 s, is indistinguishable from a flake and counts as one. So does a loss that a CI reports more slowly. A planner that is rebuilt from a snapshot before the discard does not know the burst.
+`CiSimulationTest.lossOfOneChangesRunnersAndOneFlakeFailNoChange` is expected to fail. Its statuses are those of two flakes, so only the further failure of the table above would help.
 
 **Also found.** `SimulationTest` with jobs never decided a change in seed 5, with or without this monitor. While a change lacked a confirming worker, `BaselineChecks` ignored the passed checks, so with a size limit
 of one target it checked the failure's first target forever. It now repeats a check only once all targets of the failure have passed one.

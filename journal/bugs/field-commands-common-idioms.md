@@ -14,6 +14,8 @@ A model found them as a tester, in the workflows of public projects.
 
 **Test.** `ShellScriptTest.runsCommonIdiom`.
 
+**Open.** `$(xargs -I% grep ...)` without a match, and an `eval` that defines a function with a hyphen, fail every build. No fix was tried; `ShellScriptTest.runsRareIdiom` is expected to fail.
+
 ## `$?` in a substitution
 
 A model found as a tester that `[ "$(grep -q X file; echo $?)" -eq 0 ]` always passed, because a false predicate in an argument's `$(...)` was given status 0.

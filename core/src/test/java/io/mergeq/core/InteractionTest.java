@@ -2,6 +2,7 @@ package io.mergeq.core;
 
 import static io.mergeq.core.TestQueue.createIds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
@@ -109,6 +110,16 @@ class InteractionTest {
                 .isInstanceOfSatisfying(
                         Verdict.Failed.class,
                         failed -> assertThat(failed.reason()).isEqualTo(FailureReason.PARENT_NOT_LANDED));
+    }
+
+    /** An open bug until the upgrade: see journal/feature-interactions.md. */
+    @Test
+    void stackChildFailsWithItsParentUnderRulesVersion4() {
+        queue = createQueue(RulesVersion.V4);
+
+        assertThatThrownBy(this::stackChildFailsWithItsParentAlthoughTheSameTransitionHoldsIt)
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

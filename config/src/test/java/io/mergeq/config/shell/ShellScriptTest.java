@@ -3,6 +3,7 @@ package io.mergeq.config.shell;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.nio.file.Files;
@@ -510,6 +511,19 @@ class ShellScriptTest {
         Files.writeString(directory.resolve("arithmetic.sh"), "echo $((1/0))\ntrue\n");
 
         assertThat(runCommand("cd " + directory + "\n" + command) == 0).isEqualTo(expectedToPass);
+    }
+
+    /** Open bugs: see journal/bugs/field-commands-common-idioms.md. */
+    @ParameterizedTest
+    @ValueSource(strings = {"test -z \"$(ls | xargs -I% grep -l FIXME %)\"", "eval \"$(cat functions.sh)\"; run-tests"})
+    void runsRareIdiom(String command, @TempDir Path directory) throws Exception {
+        Files.writeString(directory.resolve("functions.sh"), "run-tests() { true; }\n");
+
+        int exitStatus = runCommand("cd " + directory + "\n" + command);
+
+        assertThatThrownBy(() -> assertThat(exitStatus).isZero())
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

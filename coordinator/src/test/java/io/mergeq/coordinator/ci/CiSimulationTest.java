@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +184,32 @@ class CiSimulationTest {
         simulation.checkCleanup();
     }
 
+    /** An open bug: see journal/team-ci-stages.md. */
+    @Test
+    void failedStageReleasesItsSlotUnderDefaultSettings() {
+        CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.UNCANCELLABLE, Duration.ZERO);
+        simulation.ci.hasStages = true;
+        simulation.reconnectWithoutTimeout(/* failsFast= */ false);
+        simulation.submitChange(new ChangeId("defective"), true);
+
+        assertThatThrownBy(simulation::checkVerdicts)
+                .as("expected to fail")
+                .hasMessageContaining("P6: every slot is released");
+    }
+
+    /** Until the delay ends, this CI reports exactly what one with stages does, so no release of the slots above is safe. */
+    @Test
+    void checkThatWaitsUnreportedAfterAFailureKeepsItsSlot() {
+        CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.UNCANCELLABLE, Duration.ZERO);
+        simulation.ci.hasStages = true;
+        simulation.ci.delayAfterFailedStage = Duration.ofHours(1);
+        simulation.reconnectWithoutTimeout(/* failsFast= */ false);
+        submitChanges(simulation, 1);
+
+        simulation.checkVerdicts();
+        simulation.checkCleanup();
+    }
+
     @Test
     void ciThatDiesDuringARunIsNamedUnderDefaultSettings() {
         CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.UNCANCELLABLE, Duration.ZERO);
@@ -221,6 +248,25 @@ class CiSimulationTest {
         }
 
         assertThat(testedSeedCount).isGreaterThan(20);
+    }
+
+    /** An open bug: see journal/bugs/ci-lost-runners-count-as-failures.md. */
+    @Test
+    void lossOfOneChangesRunnersAndOneFlakeFailNoChange() {
+        ChangeId id = new ChangeId("valid");
+        boolean hasFailedChange = IntStream.range(0, 200).anyMatch(seed -> {
+            CiSimulation simulation = new CiSimulation(seed, SimulatedCi.Kind.UNCANCELLABLE, Duration.ZERO);
+            simulation.submitChange(id, false);
+            simulation.runFor(Duration.ofSeconds(6));
+            simulation.ci.loseRunners();
+            simulation.ci.checksBeforeFlake = seed % 6 * SimulatedCi.CHECKS.size();
+            simulation.runFor(Duration.ofHours(1));
+            return simulation.cluster.getView().findVerdict(id) instanceof Verdict.Failed;
+        });
+
+        assertThatThrownBy(() -> assertThat(hasFailedChange).isFalse())
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.mergeq.codehost.ci.CiHost;
 import io.mergeq.codehost.ci.CiObservation;
 import io.mergeq.codehost.ci.CiReporter;
 import io.mergeq.codehost.ci.CiRun;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -76,6 +77,9 @@ final class SimulatedCi implements CiHost, CiCanceller {
 
     /** Whether each check is queued only once the previous one has passed, and otherwise never reports. */
     boolean hasStages;
+
+    /** With stages, the time after which the next check is queued although the previous one has failed, or null if it never is. */
+    Duration delayAfterFailedStage;
 
     /** The result of the check that finds a defect. */
     CheckState defectResult = CheckState.FAILED;
@@ -250,10 +254,13 @@ final class SimulatedCi implements CiHost, CiCanceller {
 
     private void continuePipeline(Execution execution, Check endedCheck) {
         List<Check> laterChecks = execution.checks.subList(execution.checks.indexOf(endedCheck) + 1, CHECKS.size());
-        if (endedCheck.state != CheckState.PASSED) {
+        boolean hasPassed = endedCheck.state == CheckState.PASSED;
+        if (!hasPassed && delayAfterFailedStage == null) {
             laterChecks.forEach(check -> check.state = CheckState.SKIPPED);
         } else if (!laterChecks.isEmpty()) {
-            scheduleWhenUp(environment.drawDelayMs(30_000), () -> queueCheck(execution, laterChecks.get(0)));
+            scheduleWhenUp(
+                    hasPassed ? environment.drawDelayMs(30_000) : delayAfterFailedStage.toMillis(),
+                    () -> queueCheck(execution, laterChecks.get(0)));
         }
     }
 

@@ -104,6 +104,29 @@ class RemoteRollbackTest {
         assertThat(getRollback().lostChanges()).containsExactly(new ChangeId("second"));
     }
 
+    /** An open bug: see "Limits" in journal/remote-rollback.md. */
+    @Test
+    void pausedLeaderDoesNotLandAnAbandonedIntentAfterARollback() throws IOException {
+        queue.submitChange("third", "y/third", "3");
+        queue.runBuilds("third");
+        queue.runStep();
+        LandingIntent intent = queue.getMainline().getIntent();
+        Path leaderMirror = queue.getLeaderMirrorDirectory();
+        Path laterReplica = copyRemote();
+        queue.replaceLeader();
+        queue.runStep();
+        assertThat(queue.getMainline().getIntent()).isNull();
+        replaceRemote(laterReplica);
+
+        new GitIntentRemote(Mirror.open(leaderMirror, queue.remote.getUrl()), queue.options)
+                .pushLanding(intent, intent.branchRef());
+
+        List<String> landedIds = queue.remote.listLandedChangeIds();
+        assertThatThrownBy(() -> assertThat(landedIds).doesNotContain("third"))
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void followsRemoteOnceOperatorAcceptsLoss() throws IOException {
         failOver(replica);

@@ -3,6 +3,7 @@ package io.mergeq.coordinator.landing;
 import static io.mergeq.coordinator.landing.OwnDiffFixture.createText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Maps;
 import io.mergeq.core.command.Command;
@@ -316,6 +317,20 @@ class RevertedContentTest {
         history.moveMainline(oldTip);
 
         assertThatThrownBy(() -> history.branches.submitBranch("work")).hasMessageContaining(secret);
+    }
+
+    /** An open bug: see "Limits" in journal/lost-edits.md. */
+    @Test
+    void refusesChildOfRevertedDirectPush() throws IOException {
+        String pushed = history.pushCommit("main", "main", FEATURE);
+        history.pushCommit("child", pushed, CHILD);
+        history.pushCommit("main", "main", Map.of("x/feature", ""), "This reverts commit " + pushed + ".");
+
+        Throwable refusal = catchThrowable(() -> history.branches.submitBranch("child"));
+
+        assertThatThrownBy(() -> assertThat(refusal).isNotNull())
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
     }
 
     /** No fix exists: see "Undecidable" in journal/landed-content.md. */

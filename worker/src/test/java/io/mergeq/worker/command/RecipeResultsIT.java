@@ -1,6 +1,7 @@
 package io.mergeq.worker.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.mergeq.core.model.FailedTest;
@@ -196,6 +197,8 @@ class RecipeResultsIT {
                 script_test(name = 'defect', script = format_failures('flaky', 'real'))
                 script_test(name = 'crash', shard_count = 2,
                     script = 'touch $TEST_SHARD_STATUS_FILE; [ $TEST_SHARD_INDEX = 0 ] || kill -SEGV $$; ' + format_failures('flaky'))
+                script_test(name = 'late_crash', script = format_failures('flaky').replace('exit 1', 'kill -SEGV $$'))
+
                 script_test(name = 'stopped', script = 'echo "!!!! stopping after 1 failures !!!!"; ' + format_failures('flaky'))
                 script_test(name = 'panic', script = 'echo "panic: runtime error [recovered]"; ' + format_failures('flaky'))
                 script_test(name = 'unreported', script = 'echo "panic: runtime error"; exit 2')
@@ -223,6 +226,11 @@ class RecipeResultsIT {
                             "FAILED //:crash [Cart#flaky, crash_shard_2/2]");
             assertThat(runRecipe("bazel/build.sh", 1, "//:flaky", "//:invalid"))
                     .containsExactly("FAILED //:invalid []", "PASSED //:flaky [Cart#flaky]");
+
+            // An open bug: see journal/test-results-path.md.
+            assertThatThrownBy(() -> runRecipe("bazel/build.sh", 3, "//:late_crash"))
+                    .as("expected to fail")
+                    .hasMessageContaining("but was: 0");
 
             quarantinedTests = List.of("Cart#flaky", "unreported", "./unreported");
             assertThat(runRecipe("bazel/build.sh", 3, "//:stopped", "//:panic", "//:unreported"))

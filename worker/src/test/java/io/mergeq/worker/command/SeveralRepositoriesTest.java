@@ -2,6 +2,7 @@ package io.mergeq.worker.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -12,6 +13,7 @@ import io.mergeq.config.WorkerRepositoryConfig;
 import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.BuildSource;
 import io.mergeq.core.model.QueueName;
+import io.mergeq.git.testing.GitHttpServer;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
@@ -73,16 +75,26 @@ class SeveralRepositoriesTest {
 
     @Test
     void landedSubmoduleCannotNameAnotherRepositoryOfTheCluster() throws IOException {
-        String commit = tools.pushToMainline(Map.of("private", SECRET));
-        own.writeFiles(Map.of(".gitmodules", "[submodule \"lib\"]\npath = lib\nurl = ../tools/remote.git\n"));
-        Files.createDirectory(own.getCloneDirectory().resolve("lib"));
-        own.getCloneGit().runCommand("update-index", "--add", "--cacheinfo", "160000," + commit + ",lib");
-        own.commitAndPush(TestRemote.MAINLINE, "Add a submodule");
+        landSubmodule("../tools/remote.git");
 
         assertThat(runBuild(createSource(own, "", "cat lib/private", tools), own))
                 .contains("mergeq: failed", "is another repository of this cluster")
                 .doesNotContain(SECRET);
         assertThat(runBuild(createSource(own, "", "cat lib/private"), own)).contains(SECRET, "mergeq: passed");
+    }
+
+    /** An open bug: see journal/worker-repositories.md. The server's URL stands for a name that the code host redirects. */
+    @Test
+    void landedSubmoduleCannotNameAnotherRepositoryByItsFormerName() throws IOException {
+        try (GitHttpServer formerName = new GitHttpServer(tools)) {
+            landSubmodule(formerName.getUrl());
+
+            String log = runBuild(createSource(own, "", "cat lib/private", tools), own);
+
+            assertThatThrownBy(() -> assertThat(log).doesNotContain(SECRET))
+                    .as("expected to fail")
+                    .isInstanceOf(AssertionError.class);
+        }
     }
 
     @Test
@@ -161,6 +173,14 @@ class SeveralRepositoriesTest {
                 new QueueName("tools"), tools.getUrl(), "", "sleep 600", 1_000L, BuildSource.Access.NONE);
 
         assertThat(runBuild(source, tools)).contains("mergeq: failed", "1s");
+    }
+
+    private void landSubmodule(String url) throws IOException {
+        String commit = tools.pushToMainline(Map.of("private", SECRET));
+        own.writeFiles(Map.of(".gitmodules", "[submodule \"lib\"]\npath = lib\nurl = " + url + "\n"));
+        Files.createDirectory(own.getCloneDirectory().resolve("lib"));
+        own.getCloneGit().runCommand("update-index", "--add", "--cacheinfo", "160000," + commit + ",lib");
+        own.commitAndPush(TestRemote.MAINLINE, "Add a submodule");
     }
 
     private void assertPasses(TestRemote remote, String branch, String command) throws IOException {
