@@ -130,7 +130,7 @@ Each push that creates branches has a number, which is committed before the push
 | The run has | Conclusion |
 | --- | --- |
 | No recorded branch | It has never been pushed. If it is cancelled, its slot is released at once |
-| A number above the fence's | Its push did not take effect. Its slot is released, and its job gets a new run |
+| A number above the fence's, and above the last one that `ConfirmCiPush` has recorded | Its push did not take effect. Its slot is released, and its job gets a new run |
 | Any other number | It was pushed, even if somebody has deleted its branch |
 
 After a failed push, the next has half as many branches. A branch that is refused alone counts as a lost build, so a tree that a hook rejects fails only its own change.
