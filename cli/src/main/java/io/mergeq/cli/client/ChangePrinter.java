@@ -179,9 +179,7 @@ final class ChangePrinter {
         VerdictDetail verdict = change.verdict();
         if (verdict == null) {
             return formatEnum(change.state()) + " for " + duration + formatPriority(change.urgent(), change.priority())
-                    + (change.holdReason() == null
-                            ? ""
-                            : ", held because " + change.holdReason().getDescription());
+                    + (change.holdReason() == null ? "" : ", held");
         }
         return formatEnum(change.state()) + " after " + duration + ": " + verdict.describeOutcome();
     }

@@ -24,6 +24,9 @@ class PhonePageIT {
     private static final int CHANGE_COUNT = 20;
     private static final double UNFINISHED_BUILD_S = 3_600;
 
+    /** A refresh can change the height of the cards above the list by a few rows. */
+    private static final long SCROLL_TOLERANCE_PX = 200;
+
     @AutoClose
     private static ProcessCluster cluster;
 
@@ -61,7 +64,9 @@ class PhonePageIT {
 
         browser.waitForCount("#changes tbody tr", CHANGE_COUNT);
         browser.waitForScriptResult(
-                "return Math.abs(document.querySelector('[data-key=Changes]').getBoundingClientRect().top) < 1", true);
+                "return Math.abs(document.querySelector('[data-key=Changes]').getBoundingClientRect().top) < "
+                        + SCROLL_TOLERANCE_PX,
+                true);
     }
 
     @Test
@@ -73,13 +78,13 @@ class PhonePageIT {
                 const position = Math.round(scrollY);
                 link.click();
                 return position;""");
-        assertThat((Long) scrollY).isPositive();
+        assertThat((Long) scrollY).isGreaterThan(2 * SCROLL_TOLERANCE_PX);
         browser.waitForText("dl", "Change\nc15");
         browser.waitForScriptResult("return scrollY", 0L);
 
         browser.driver.navigate().back();
 
-        browser.waitForScriptResult("return Math.round(scrollY)", scrollY);
+        browser.waitForScriptResult("return Math.abs(scrollY - " + scrollY + ") < " + SCROLL_TOLERANCE_PX, true);
     }
 
     @Test

@@ -13,7 +13,7 @@ import io.mergeq.api.NextStep;
  */
 public record WaitStatus(WaitReason reason, String summary, boolean isPredictable, NextStep nextStep) {
     static final String EARLY_FIX_ADVICE =
-            "If its failed builds already show a defect, queue a fix now instead of waiting for the verdict.";
+            "If a failed build already shows a defect in it, queue a fix now instead of waiting for the verdict.";
 
     static final NextStep OUTAGE_STEP = OPERATOR.createStep(
             "It continues by itself once the mainline, a test or a service that builds use is repaired; 'mergeq status'"

@@ -2,6 +2,7 @@ package io.mergeq.coordinator.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.ChangeExplanation.HistoryEntry;
@@ -80,6 +81,31 @@ class NextStepRoutesTest {
     }
 
     @Test
+    void estimatesTheReleaseOfASuspectUnlessLandingIsPaused() {
+        landChangeAfterAnHour();
+        applyCommand(new Command.HoldSuspect(SECOND));
+
+        ChangeExplanation held = explainChange(SECOND);
+        assertThat(held.releaseAtMs()).isGreaterThan(held.timeMs());
+
+        applyCommand(new Control.PauseLanding("incident", "admin", false));
+        assertThat(explainChange(SECOND).releaseAtMs()).isNull();
+    }
+
+    @Test
+    void estimatesTheBuildThatAFurtherRequiredPassNeeds() {
+        applyCommand(new Command.RequirePasses(FIRST, 2));
+        applyCommand(new Command.FundBuild(FIRST, BuildKind.SPECULATIVE, List.of()));
+        landChangeAfterAnHour(new BuildId(++buildCount));
+        applyCommand(new Command.FundBuild(FIRST, BuildKind.SPECULATIVE, List.of()));
+
+        ChangeExplanation explanation = explainChange(FIRST);
+
+        assertThat(explanation.estimate().landAtMs()).isGreaterThan(explanation.timeMs());
+        assertThat(explanation.nextStep().text()).contains("It needs 2 passed builds");
+    }
+
+    @Test
     void saysWhatReleasesAChangeOfLowPriority() {
         applyCommand(new Command.HoldChanges(List.of(SECOND), HoldReason.DEFERRED));
 
@@ -108,6 +134,17 @@ class NextStepRoutesTest {
 
         assertThat(step.text()).isEqualTo("No action is needed. It does not land unless it is queued again.");
         assertThat(explainChange(FIRST).nextStep()).isEqualTo(step);
+    }
+
+    /** Teaches the estimate a build duration. {@code otherBuilds} pass at the same time. */
+    private void landChangeAfterAnHour(BuildId... otherBuilds) {
+        server.client.submitChange(ServerFixture.createRequest("unrelated", "y"));
+        applyCommand(new Command.FundBuild(new ChangeId("unrelated"), BuildKind.SPECULATIVE, List.of()));
+        long endMs = System.currentTimeMillis() + Duration.ofHours(1).toMillis();
+        for (BuildId build : Lists.asList(new BuildId(++buildCount), otherBuilds)) {
+            server.service.applyCommand(
+                    endMs, new Command.FinishBuild(build, SESSION, BuildReport.of(BuildResult.PASSED)));
+        }
     }
 
     private void runBuild(Command funding, BuildResult result) {
