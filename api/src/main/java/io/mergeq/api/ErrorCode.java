@@ -13,6 +13,8 @@ public enum ErrorCode {
     CHANGE_FINAL(409, 1),
     /** The change is being pushed to the mainline. */
     CHANGE_LANDING(409, 1),
+    /** The change has not landed, is already reverted, or has no exact revert. */
+    REVERT_REFUSED(409, 1),
     /** Another control request has set the same setting since {@code control_version}. */
     STALE_CONTROL(409, 1),
     /** The coordinators cannot change as requested. */

@@ -48,6 +48,7 @@ final class CommandRegistry {
         CLASS_NAMES.put("freeze", "client.FreezeCommand");
         CLASS_NAMES.put("budget", "client.BudgetCommand");
         CLASS_NAMES.put("urgent", "client.UrgentCommand");
+        CLASS_NAMES.put("revert", "client.RevertCommand");
         CLASS_NAMES.put("quarantine", "client.QuarantineCommand");
         CLASS_NAMES.put("rollback", "client.RollbackCommand");
         CLASS_NAMES.put("drain", "client.DrainCommand");

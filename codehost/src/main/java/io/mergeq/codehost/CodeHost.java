@@ -109,6 +109,9 @@ public interface CodeHost extends MergeLookup {
     /** Removes the label that {@code pullRequest} had when it was read. */
     void removeLabel(PullRequest pullRequest);
 
+    /** Opens a pull request from {@code headBranch} to the mainline, and returns its URL. {@code body} is Markdown. */
+    String openPullRequest(String headBranch, String title, String body);
+
     /** Makes the pull request target the mainline. */
     void retargetPullRequest(long number);
 

@@ -1,6 +1,7 @@
 package io.mergeq.api.client;
 
 import com.google.common.base.Joiner;
+import io.mergeq.api.RevertRequest;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.BatchSubmitRequest;
@@ -122,6 +123,13 @@ public final class QueueClient {
         ApiRequest request = new ApiRequest(
                 "POST", "/v1/branch-submissions", branch, Duration.ofMillis(ApiLimits.BRANCH_SUBMISSION_WAIT_MS));
         return transport.sendRequest(addQueue(request), SubmitResponse.class);
+    }
+
+    /** Queues the revert of the landed change {@code id}, or opens its pull request. */
+    public RevertRequest.Response revertChange(String id, RevertRequest revert) {
+        ApiRequest request = new ApiRequest(
+                "POST", getChangePath(id) + "/revert", revert, Duration.ofMillis(ApiLimits.BRANCH_SUBMISSION_WAIT_MS));
+        return transport.sendRequest(request, RevertRequest.Response.class);
     }
 
     public ChangeDetail getChange(String id) {

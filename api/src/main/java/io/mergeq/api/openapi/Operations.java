@@ -1,5 +1,6 @@
 package io.mergeq.api.openapi;
 
+import io.mergeq.api.RevertRequest;
 import static io.mergeq.api.openapi.Operation.Parameter.createQuery;
 import static io.mergeq.api.openapi.Operation.createGet;
 import static io.mergeq.api.openapi.Operation.createPost;
@@ -113,6 +114,7 @@ final class Operations {
                     ChangeExplanation.class,
                     WAIT),
             createPost("/v1/changes/{id}/cancel", "cancelChange", "Cancel a change", null, ChangeDetail.class),
+ createPost("/v1/changes/{id}/revert", "revertChange", "Queue the revert of a landed change, or open its pull request (administrators only)", RevertRequest.class, RevertRequest.Response.class),
             createPost(
                     "/v1/change-confirmations",
                     "confirmChanges",

@@ -133,10 +133,15 @@ public final class SubmitCommand implements Callable<Integer> {
             output.printResponse(response, writer -> writer.println(response.id()));
             return ExitStatus.SUCCESS;
         }
+        return followChange(response.id(), clientOptions, output);
+    }
+
+    /** Prints the progress and the verdict of the accepted change {@code id}, and returns the exit status for that verdict. */
+    static int followChange(String id, ClientOptions clientOptions, OutputOptions output) {
         PrintWriter errors = output.getErrorWriter();
-        errors.println(response.id() + " accepted");
+        errors.println(id + " accepted");
         ChangeDetail change =
-                new ChangeFollower(clientOptions::loadConfig, errors::println).awaitVerdict(response.id());
+                new ChangeFollower(clientOptions::loadConfig, errors::println).awaitVerdict(id);
         new ChangePrinter(output, Clock.systemUTC()).printVerdict(change);
         VerdictDetail verdict = Objects.requireNonNull(change.verdict());
         if (change.state() == ChangeState.LANDED && !Boolean.TRUE.equals(verdict.lost())) {
@@ -187,7 +192,7 @@ public final class SubmitCommand implements Callable<Integer> {
         }
     }
 
-    private static String generateId() {
+    static String generateId() {
         return "c" + HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits(), GENERATED_ID_DIGITS);
     }
 }

@@ -228,6 +228,12 @@ public final class GiteaHost implements CodeHost {
     }
 
     @Override
+    public String openPullRequest(String headBranch, String title, String body) {
+        JsonNode pull = api.repository.sendJson("POST", "/pulls", Map.of("head", headBranch, "base", getMainlineBranch(), "title", title, "body", body));
+        return Json.requireValue(pull, "/html_url").asText();
+    }
+
+    @Override
     public void retargetPullRequest(long number) {
         api.repository.sendJson("PATCH", "/pulls/" + number, Map.of("base", getMainlineBranch()));
     }

@@ -1,5 +1,6 @@
 package io.mergeq.codehost.github;
 
+import io.mergeq.codehost.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -308,6 +309,13 @@ public final class GitHubHost implements CodeHost {
         }
         api.repositoryWrites.sendJson(
                 "DELETE", "/issues/" + number + "/labels/" + JsonClient.encodeText(config.label()), null);
+    }
+
+    @Override
+    public String openPullRequest(String headBranch, String title, String body) {
+        limits.writes.recordUrgentWrite();
+        JsonNode pull = api.repositoryWrites.sendJson("POST", "/pulls", Map.of("head", headBranch, "base", getMainlineBranch(), "title", title, "body", body));
+        return Json.requireValue(pull, "/html_url").asText();
     }
 
     @Override

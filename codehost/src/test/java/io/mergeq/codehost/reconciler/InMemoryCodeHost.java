@@ -256,6 +256,11 @@ final class InMemoryCodeHost implements CodeHost {
     }
 
     @Override
+    public String openPullRequest(String headBranch, String title, String body) {
+        throw new UnsupportedOperationException("the reconciler opens no pull request");
+    }
+
+    @Override
     public void retargetPullRequest(long number) {
         applyWrite(number, state -> {
             if (state.retargetFailureCount-- > 0) {

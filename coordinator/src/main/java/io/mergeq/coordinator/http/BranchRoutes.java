@@ -1,5 +1,8 @@
 package io.mergeq.coordinator.http;
 
+import io.mergeq.codehost.CodeHostException;
+import io.mergeq.git.revert.RevertRefusedException;
+import java.util.function.Supplier;
 import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
@@ -45,7 +48,6 @@ record BranchRoutes(
         router.addPost("/v1/branch-submissions", this::submitBranch, "queue");
     }
 
-    /** The wait holds no thread, so the clients of a remote that hangs cannot use up the limit on writes. */
     private DeferredResponse submitBranch(ApiCall call) {
         BranchSubmitRequest body = call.readBody(BranchSubmitRequest.class);
         QueueAccess.Grant queue = openQueue(call);
@@ -73,13 +75,17 @@ record BranchRoutes(
                         new ChangeId(body.id()), body.ref(), call.getUserName(), queue.isAdministrator())
                 .withExpectedCommit(body.expectedCommit())
                 .withPriority(StatusMapper.toPriority(body.priority()));
-        return new DeferredResponse(waitingRequests.runWithPermit(() -> service.submitBranch(request)
-                .thenApply(result -> createResponse(result, confirmer))
+        return deferResponse(() -> service.submitBranch(request).thenApply(result -> createResponse(result, confirmer)));
+    }
+
+    /** The wait holds no thread, so the clients of a remote that hangs cannot use up the limit on writes. */
+    <T> DeferredResponse deferResponse(Supplier<CompletableFuture<T>> starter) {
+        return new DeferredResponse(waitingRequests.runWithPermit(() -> starter.get()
                 .orTimeout(ApiLimits.BRANCH_SUBMISSION_WAIT_MS, TimeUnit.MILLISECONDS)
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(convertFailure(error)))));
     }
 
-    private static SubmitResponse createResponse(SubmissionResult result, ChangeConfirmer confirmer) {
+    static SubmitResponse createResponse(SubmissionResult result, ChangeConfirmer confirmer) {
         if (result instanceof SubmissionResult.Accepted accepted) {
             confirmer.confirmChanges(List.of(accepted.id()));
             return new SubmitResponse(accepted.id().value());
@@ -116,7 +122,10 @@ record BranchRoutes(
         if (error instanceof InvalidBranchException) {
             return ApiException.forField("ref", String.valueOf(error.getMessage()));
         }
-        return error instanceof IOException
+        if (error instanceof RevertRefusedException) {
+            return new ApiException(ErrorCode.REVERT_REFUSED, String.valueOf(error.getMessage()));
+        }
+        return error instanceof IOException || error instanceof CodeHostException
                 ? new ApiException(new ApiError(
                         ErrorCode.UNAVAILABLE,
                         "the repository is unavailable: " + error.getMessage(),

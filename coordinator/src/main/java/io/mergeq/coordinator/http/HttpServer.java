@@ -172,7 +172,9 @@ public final class HttpServer implements AutoCloseable {
 
         var pendingLimits = new QueueCache<>(service, queue -> PendingChangeLimit.create(queue, config.limits()));
         new SubmissionRoutes(access, pendingLimits, config.repository().isPresent()).registerRoutes(router);
-        new BranchRoutes(access, pendingLimits, queues).registerRoutes(router);
+        BranchRoutes branches = new BranchRoutes(access, pendingLimits, queues);
+        branches.registerRoutes(router);
+        new RevertRoutes(access, queues, branches).registerRoutes(router);
         new ConfirmationRoutes(access).registerRoutes(router);
         new CiCheckRoutes(service, access).registerRoutes(router);
         new CiTrialRoutes(access).registerRoutes(router);

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.pullrequests;
 
+import io.mergeq.codehost.reconciler.RevertPullRequests;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.mergeq.api.HealthProblem;
@@ -36,7 +37,7 @@ import java.util.function.Supplier;
 
 /**
  * One queue as its repository's {@link ReconcilerLoop} uses it, and the check of its pull requests before they land. Nothing else writes to
- * the code host, and neither does while the {@link WriteGate} is closed.
+ * the code host unasked, and neither does while the {@link WriteGate} is closed.
  */
 public final class PullRequestService implements LandingCheck {
 
@@ -103,6 +104,10 @@ public final class PullRequestService implements LandingCheck {
 
     public RepositoryQueues.Destination getDestination() {
         return destination;
+    }
+
+    public RevertPullRequests getReverts() {
+        return new RevertPullRequests(destination.host(), config.label());
     }
 
     @Override

@@ -51,6 +51,7 @@ public final class BranchService implements AutoCloseable {
     private final MainlineRecorder recorder;
     private final SubmissionAttempts attempts;
     private final SubmissionRuns runs;
+    private final RevertService reverts;
     private final OpenResults results = new OpenResults();
     private final boolean maintainsPins;
     private boolean warmedUp;
@@ -94,6 +95,7 @@ public final class BranchService implements AutoCloseable {
                 mirror, targets, queue, commitOptions, config.limits().maxTargetsPerChange(), Clock.systemUTC());
         this.attempts = new SubmissionAttempts(submitter, service, submissionExecutor);
         this.runs = new SubmissionRuns(submitter, attempts, submissionExecutor);
+        this.reverts = new RevertService(service, mirror, commitOptions, submitter, runs, results, submissionExecutor);
     }
 
     public static BranchService start(
@@ -128,6 +130,10 @@ public final class BranchService implements AutoCloseable {
     public CompletableFuture<Optional<SubmissionResult>> startAttempt(
             BranchRequest request, SubmissionProgress progress, Instant qualifiedAt) {
         return results.trackResult(() -> attempts.startAttempt(request, progress, Optional.of(qualifiedAt)));
+    }
+
+    public RevertService getReverts() {
+        return reverts;
     }
 
     /** Fails the submissions that the end of their {@link TaskGroup} has left without a result. */

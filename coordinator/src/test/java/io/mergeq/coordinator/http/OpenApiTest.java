@@ -39,6 +39,7 @@ class OpenApiTest {
     /** The operations that need a repository, a worker, a session or a single-use code to succeed. Only their refusal is exercised here. */
     private static final Set<String> REFUSED_OPERATIONS = Set.of(
             "POST /v1/branch-submissions",
+            "POST /v1/changes/{id}/revert",
             "POST /v1/queue/rollback",
             "POST /v1/ci-trials",
             "GET /v1/builds/{id}/log",
@@ -112,6 +113,7 @@ class OpenApiTest {
         checkExchange("GET /v1/builds/b1/tests", "", 404);
         checkExchange("POST /v1/builds/b1/tests", "{'targets':[],'tests':[{'name':'a','result':'failed'}]}", 404);
         checkExchange("POST /v1/builds/b1/test-reports?target=x", "<testsuite/>", 404);
+        checkExchange("POST /v1/changes/a/revert", "{'id':'r','reason':'slow'}", 409);
         checkExchange("POST /v1/branch-submissions", "{'id':'c','ref':'topic'}", 400);
         checkExchange("POST /v1/queue/rollback?control_version=6", "{'remote_commit':'a1','action':'push'}", 400);
         checkExchange("GET /v1/changes/absent", "", 404);

@@ -1,5 +1,7 @@
 package io.mergeq.faults.pulls;
 
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.api.RevertRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -172,6 +174,34 @@ abstract class AbstractCodeHostIT {
         superset.expectQueued();
         deployment.getClient().getControls().resumeLanding();
         superset.expectMerged();
+    }
+
+    @Test
+    @Order(9)
+    void revertOpensOnePullRequestThatLandsAfterItsReview() {
+        TestPullRequest faulty = createScenario("faulty").openPullRequest("txt").enterQueue().expectMerged();
+        String landedId = faulty.findLanding().orElseThrow().change().id();
+        QueueClient client = deployment.getClient();
+
+        String url = client.revertChange(landedId, new RevertRequest("first", "@everyone <b>")).pullRequestUrl();
+        assertThat(client.revertChange(landedId, new RevertRequest("second", null)))
+                .isEqualTo(new RevertRequest.Response(null, url));
+        assertThat(deployment.listMainlineFiles()).contains("m0/faulty.txt");
+
+        long number = Long.parseLong(url.substring(url.lastIndexOf('/') + 1));
+        String commit = deployment.getRepository()
+                .runGit("ls-remote", deployment.queryHost(TestHost::getCloneUrl), "refs/heads/revert-*")
+                .substring(0, 40);
+        deployment.updateHost(host -> {
+            host.submitReview(number, faulty.getReviewer(), commit, true);
+            host.setRequiredCheck(commit, true);
+            host.setLabel(number, faulty.getReviewer(), true);
+        });
+        deployment.waitUntil("the merge of the revert", () -> deployment.queryHost(host -> host.readPullRequest(number)).mergeCommit() != null);
+
+        assertThat(deployment.listMainlineFiles()).doesNotContain("m0/faulty.txt");
+        assertThatThrownBy(() -> client.revertChange(landedId, new RevertRequest("third", null)))
+                .hasMessageContaining("is already reverted");
     }
 
     /** Deletes the branch of the closed {@code parent}, and makes {@code child} target main as a user of this host would. */

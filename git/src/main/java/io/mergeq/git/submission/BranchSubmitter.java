@@ -1,5 +1,6 @@
 package io.mergeq.git.submission;
 
+import io.mergeq.git.GitChange;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.model.ChangeId;
@@ -116,6 +117,13 @@ public final class BranchSubmitter {
             }
             GitTask.awaitResult(progress.getTicket().getReadiness());
         }
+    }
+
+    /** Returns the commit of the change with which the id of {@code request} was answered, or else that of its ref's pending change. */
+    public Optional<String> findSubmittedCommit(BranchRequest request) {
+        return answers.findSubmission(request.id())
+                .or(() -> pending.readQueue(view -> view.findChangeOfBranch(request.ref())).flatMap(answers::findSubmission))
+                .map(submission -> GitChange.fromPayload(submission.payload()).commit());
     }
 
     /** Returns the commit that {@code ref} has on the remote now. */

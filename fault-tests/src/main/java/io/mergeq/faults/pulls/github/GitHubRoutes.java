@@ -142,7 +142,7 @@ final class GitHubRoutes {
                 description.validateRequest(operation, context.queryParamMap().keySet(), body));
         JsonNode response;
         synchronized (model) {
-            response = Json.MAPPER.valueToTree(new RestOperations(model, installationToken, isAdministrator)
+            response = Json.MAPPER.valueToTree(new RestOperations(model, formatRepositoryUrl(context), installationToken, isAdministrator)
                     .executeOperation(operation, context.queryParamMap(), body));
         }
         if (description.getSuccessStatus(operation) == 204) {
@@ -196,7 +196,7 @@ final class GitHubRoutes {
         synchronized (model) {
             response = graphQl.executeQuery(
                     request,
-                    new GraphQlObjects(model, "http://" + context.host() + "/" + TestHost.REPOSITORY).createRoot());
+                    new GraphQlObjects(model, formatRepositoryUrl(context)).createRoot());
         }
         requireNoProblems(response.result().getErrors());
         chargeCost(context, Limit.GRAPHQL_POINTS_PER_HOUR, response.points());
@@ -327,5 +327,9 @@ final class GitHubRoutes {
         if (!problems.isEmpty()) {
             throw new IllegalArgumentException(problems.toString());
         }
+    }
+
+    private static String formatRepositoryUrl(Context context) {
+        return "http://" + context.host() + "/" + TestHost.REPOSITORY;
     }
 }

@@ -163,15 +163,7 @@ public final class GitHubServer implements TestHost {
     @Override
     public long openPullRequest(String user, String branch, String baseBranch, String title) {
         synchronized (model) {
-            model.pulls.add(new RepositoryModel.Pull(
-                    model.pulls.size() + 1,
-                    title,
-                    branch,
-                    user.equals(CONTRIBUTOR),
-                    baseBranch,
-                    model.takeEventTime()));
-            model.detectPushes();
-            return model.pulls.size();
+            return model.addPull(title, branch, user.equals(CONTRIBUTOR), baseBranch).number;
         }
     }
 

@@ -142,6 +142,13 @@ final class RepositoryModel {
         }
     }
 
+    Pull addPull(String title, String headBranch, boolean fromFork, String baseBranch) {
+        Pull pull = new Pull(pulls.size() + 1, title, headBranch, fromFork, baseBranch, takeEventTime());
+        pulls.add(pull);
+        detectPushes();
+        return pull;
+    }
+
     Pull getPull(long number) {
         return pulls.get((int) number - 1);
     }

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Answers the REST operations that mergeq calls. The caller synchronizes on {@code model}. */
-record RestOperations(RepositoryModel model, String installationToken, boolean isAdministrator) {
+record RestOperations(RepositoryModel model, String repositoryUrl, String installationToken, boolean isAdministrator) {
     /** Returns the response's body. A list is returned whole. */
     Object executeOperation(ApiDescription.Operation operation, Map<String, List<String>> query, JsonNode body) {
         UnaryOperator<String> parameter =
@@ -96,6 +96,15 @@ record RestOperations(RepositoryModel model, String installationToken, boolean i
             case "issues/remove-label" -> {
                 model.editPull(issue.get().number, "unlabeled", pull -> pull.labelled = false);
                 yield List.of();
+            }
+            case "pulls/create" -> {
+                String branch = body.path("head").asText();
+                if (model.pulls.stream().anyMatch(pull -> pull.open && !pull.fromFork && pull.headBranch.equals(branch))) {
+                    throw new HttpResponseException(422, "a pull request already exists for " + branch);
+                }
+                RepositoryModel.Pull pull = model.addPull(body.path("title").asText(), branch, /* fromFork= */ false, body.path("base").asText());
+                pull.author = "mergeq[bot]";
+                yield Map.of("html_url", repositoryUrl + "/pull/" + pull.number);
             }
             case "pulls/update" -> {
                 model.editPull(Long.parseLong(parameter.apply("pull_number")), "edited", pull -> {
