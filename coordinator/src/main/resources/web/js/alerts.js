@@ -3,6 +3,7 @@
 import { createBanner, createUrgentListLink } from "./components.js";
 import { createLogButton } from "./build-log.js";
 import { formatCount, formatDateTime, formatSentence } from "./format.js";
+import { describePause } from "./pauses.js";
 
 function describeCapacityShortage({ budget, worker_slot_count, usable_slot_count }) {
   if (worker_slot_count === 0) {
@@ -30,7 +31,7 @@ export function createQueueAlerts(queue) {
     pause &&
       createBanner(
         "warning",
-        `${pause.actor} paused landing${pause.allow_urgent ? ", except for urgent changes," : ""} on ${formatDateTime(pause.paused_at_ms)}: ${pause.reason}`,
+        describePause(pause),
         pause.allow_urgent && [" ", createUrgentListLink(queue.queue, "Show the urgent changes")],
       ),
     queue.unconfirmed_count > 0 &&

@@ -19,10 +19,11 @@ export function showDialog(title, content, submitButton, onsubmit) {
 }
 
 /** Shows a banner above every view until the user dismisses it. */
-export function showNotification(tone, text) {
+export function showNotification(tone, content) {
   const banner = createBanner(
     tone,
-    `${text} `,
+    content,
+    " ",
     createButton("Dismiss", () => banner.remove()),
   );
   document.querySelector("#notifications").append(banner);
@@ -37,20 +38,31 @@ function describeFailure(error) {
     : formatSentence(`not applied: ${error.message}`);
 }
 
+function createFields(fields) {
+  const labels = Object.entries(fields).map(([name, { label, ...attributes }]) =>
+    createElement("label", { class: "field" }, label, createElement("input", { name, ...attributes })),
+  );
+  const readValue = ({ control: input }) => [input.name, input.type === "checkbox" ? input.checked : input.value];
+  return { labels, readValues: () => Object.fromEntries(labels.map(readValue)) };
+}
+
 /**
  * Creates a button that asks for confirmation, calls `applyAction` and refreshes the page.
  * `input` has the attributes of an optional input element, whose value is passed to `applyAction`.
+ * `fields` maps names to the labels and attributes of further inputs, whose values are its second argument.
  */
-export function createActionButton({ label, title = label, description, input, applyAction }) {
+export function createActionButton({ label, title = label, description, input, fields = {}, applyAction }) {
   return createButton(label, () => {
     const field = input && createElement("input", { required: true, "aria-label": input.placeholder, ...input });
+    const { labels, readValues } = createFields(fields);
+    const content = [createNote(description), field, labels];
     const errorText = createElement("p", { class: "error", role: "alert" });
     const submitButton = createElement("button", { class: "primary" }, label);
-    const dialog = showDialog(title, [createNote(description), field, errorText], submitButton, async (event) => {
+    const dialog = showDialog(title, [content, errorText], submitButton, async (event) => {
       event.preventDefault();
       submitButton.disabled = true;
       try {
-        await applyAction(field?.value);
+        await applyAction(field?.value, readValues());
         dialog.close();
       } catch (error) {
         errorText.textContent = describeFailure(error);

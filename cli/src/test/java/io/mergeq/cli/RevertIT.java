@@ -9,8 +9,8 @@ import io.mergeq.api.RevertRequest;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.testing.Changes;
 import io.mergeq.cli.testing.ProcessCluster;
-import io.mergeq.git.testing.TestRemote;
 import io.mergeq.git.testing.RequiresSandbox;
+import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,7 +38,8 @@ class RevertIT {
         remote = new TestRemote(directory);
         remote.createBranch(RELEASE, Map.of("version", "1"));
         cluster = ProcessCluster.start(root, "--workers=1", "--repository", remote.getUrl(), "--build-command=true");
-        cluster.runCommand("queue", "add", RELEASE, "--branch=release", "--merge-method=merge").assertSuccess();
+        cluster.runCommand("queue", "add", RELEASE, "--branch=release", "--merge-method=merge")
+                .assertSuccess();
         client = cluster.createClient();
     }
 
@@ -50,7 +51,9 @@ class RevertIT {
         remote.pushToMainline(Map.of("unrelated", "1"));
         client.getControls().pauseLanding("incident");
 
-        assertThat(cluster.runCommand("revert", "cache", "--id=undo", "--reason=it is stale").assertSuccess().standardOutput())
+        assertThat(cluster.runCommand("revert", "cache", "--id=undo", "--reason=it is stale")
+                        .assertSuccess()
+                        .standardOutput())
                 .isEqualTo("undo\n");
         cluster.killNode(cluster.findLeader());
         assertThat(revertChange("cache", "undo")).isEqualTo("undo");
@@ -60,7 +63,9 @@ class RevertIT {
         assertThat(Changes.waitForFinalState(client, "undo")).isEqualTo(ChangeState.LANDED);
         client.getControls().resumeLanding();
         assertThat(listFiles("main")).contains("unrelated").doesNotContain("cache", "cache-test");
-        assertThat(remote.getRemoteGit().runCommand("log", "-1", "--format=%an%n%B", "main").output())
+        assertThat(remote.getRemoteGit()
+                        .runCommand("log", "-1", "--format=%an%n%B", "main")
+                        .output())
                 .startsWith("admin\nRevert \"Change cache\"\n\nThis reverts commit " + landedCommit);
         assertThat(revertChange("cache", "repeated")).isEqualTo("undo");
         assertRefusal("is already reverted", "cache");
@@ -113,9 +118,11 @@ class RevertIT {
         cluster.runCommand("cluster", "add-user", "mei", "--data-dir", root).assertSuccess();
 
         assertRefusal("conflict in shared (newest first: change later); revert those first", "first");
-        ProcessCluster.waitUntil("the refusal of the new user", () -> cluster.runCommand("revert", "later", "--config", root.resolve("users/mei/client.yaml"))
-                .standardError()
-                .contains("administrator"));
+        ProcessCluster.waitUntil(
+                "the refusal of the new user",
+                () -> cluster.runCommand("revert", "later", "--config", root.resolve("users/mei/client.yaml"))
+                        .standardError()
+                        .contains("administrator"));
 
         landRevert("later", "undo-later");
         landRevert("first", "undo-first");
@@ -133,15 +140,20 @@ class RevertIT {
     }
 
     private static void landRevert(String landedId, String id) {
-        assertThat(Changes.waitForFinalState(client, revertChange(landedId, id))).isEqualTo(ChangeState.LANDED);
+        assertThat(Changes.waitForFinalState(client, revertChange(landedId, id)))
+                .isEqualTo(ChangeState.LANDED);
     }
 
     private static void assertRefusal(String expectedText, String landedId) {
-        assertThat(cluster.runCommand("revert", landedId).assertExitStatus(ExitStatus.NEGATIVE_RESULT).standardError())
+        assertThat(cluster.runCommand("revert", landedId)
+                        .assertExitStatus(ExitStatus.NEGATIVE_RESULT)
+                        .standardError())
                 .contains(expectedText);
     }
 
     private static List<String> listFiles(String branch) throws IOException {
-        return remote.getRemoteGit().runCommand("ls-tree", "-z", "--name-only", branch).splitFields();
+        return remote.getRemoteGit()
+                .runCommand("ls-tree", "-z", "--name-only", branch)
+                .splitFields();
     }
 }

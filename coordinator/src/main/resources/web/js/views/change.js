@@ -13,6 +13,7 @@ import {
   createHistoryCard,
   createVerdictLog,
 } from "./change-cards.js";
+import { createRevertButton } from "./revert.js";
 
 function createActions({ change, stacked_changes }, queue, user) {
   const path = formatChangePath(change.id);
@@ -64,6 +65,7 @@ function createExplanation(explanation, queue, user) {
       createChangeBadges({ ...change, held: isHeld }),
       createElement("h1", {}, change.title || change.id),
       !change.verdict && createActions(explanation, queue, user),
+      user.administrator && change.state === "landed" && change.verdict.commit && createRevertButton(change),
     ),
     createGroup(
       "stack",

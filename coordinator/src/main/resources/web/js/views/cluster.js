@@ -5,8 +5,10 @@ import { getJson } from "../api.js";
 import { createBadge, createCard, createFieldList, createGroup, createNote, createTable } from "../components.js";
 import { createElement, updateChildren } from "../dom.js";
 import { formatCount } from "../format.js";
+import { describePauseEnd } from "../pauses.js";
 import { DEFAULT_QUEUE, getSelectedQueue } from "../routes.js";
 import { createControlRecord, createQueueControls, describeUrgentChanges } from "./controls.js";
+import { createFreezeCard } from "./freezes.js";
 import { createWorkerList } from "./workers.js";
 
 function getCoordinatorState({ status }, hasQuorum) {
@@ -35,7 +37,8 @@ function describeLanding(pause) {
   if (!pause) {
     return "enabled";
   }
-  return pause.allow_urgent ? "only urgent changes" : "paused for all changes";
+  const stop = pause.freeze_window ? "frozen" : "paused for all changes";
+  return (pause.allow_urgent ? "only urgent changes" : stop) + describePauseEnd(pause);
 }
 
 function createControlCard(queue, urgentPage, user) {
@@ -80,6 +83,7 @@ export function createClusterView(user) {
         createCoordinatorCard(latestCoordinators, getState),
         latestQueue && createControlCard(latestQueue, latestUrgentPage, user),
       ),
+      latestQueue && createFreezeCard(latestQueue, user),
     );
   return {
     title: "Cluster",

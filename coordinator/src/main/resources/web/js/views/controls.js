@@ -13,6 +13,7 @@ import {
 import { createActionButton } from "../dialogs.js";
 import { updateChildren } from "../dom.js";
 import { formatCount, formatDateTime, formatEnum } from "../format.js";
+import { BROWSER_ZONE, parseEndTimeMs } from "../pauses.js";
 import { getSelectedQueue } from "../routes.js";
 
 const PAGE_SIZE = 20;
@@ -32,11 +33,14 @@ export function describeUrgentChanges(urgentPage) {
 
 export function createQueueControls(queue, urgentPage) {
   const postQueueControl = (path, body) => postControl(path, queue, body, { queue: queue.queue });
+  const postPause = (body, { until }) =>
+    postQueueControl("queue/pause", { ...body, until_ms: until ? parseEndTimeMs(until) : undefined });
   const pause = {
     label: "Pause landing",
     description: "Nothing lands until landing is resumed. Builds continue. Every user sees the reason.",
     input: { placeholder: "Reason" },
-    applyAction: (reason) => postQueueControl("queue/pause", { reason }),
+    fields: { until: { label: `Resume at (optional, ${BROWSER_ZONE})`, type: "datetime-local" } },
+    applyAction: (reason, values) => postPause({ reason }, values),
   };
   const pauseExceptUrgent = {
     ...pause,
@@ -45,11 +49,13 @@ export function createQueueControls(queue, urgentPage) {
       "Only urgent changes and their stack ancestors land until landing is resumed. Builds continue. Every user sees the reason. ",
       describeUrgentChanges(urgentPage),
     ],
-    applyAction: (reason) => postQueueControl("queue/pause", { reason, allow_urgent: true }),
+    applyAction: (reason, values) => postPause({ reason, allow_urgent: true }, values),
   };
   const resume = {
     label: "Resume landing",
-    description: `This ends the pause by ${queue.landing_pause?.actor}: ${queue.landing_pause?.reason}`,
+    description: queue.landing_pause?.freeze_window
+      ? "This ends every manual pause. The freeze stays in effect."
+      : `This ends the pause by ${queue.landing_pause?.actor}: ${queue.landing_pause?.reason}`,
     applyAction: () => postQueueControl("queue/resume"),
   };
   const setBudget = {
@@ -58,9 +64,10 @@ export function createQueueControls(queue, urgentPage) {
     input: { placeholder: "New budget", type: "number", min: 0 },
     applyAction: (budget) => postControl("queue/budget", queue, { budget: Number(budget) }),
   };
-  const pauseActions = !queue.landing_pause
-    ? [pause, pauseExceptUrgent]
-    : [resume, queue.landing_pause.allow_urgent ? pause : pauseExceptUrgent];
+  const current = queue.landing_pause;
+  // A freeze that does not end by itself may hide a manual pause.
+  const isManual = current && (!current.freeze_window || current.resumes_at_ms === undefined);
+  const pauseActions = isManual ? [resume, current.allow_urgent ? pause : pauseExceptUrgent] : [pause, pauseExceptUrgent];
   return createGroup("toolbar", [...pauseActions, setBudget].map(createActionButton));
 }
 
@@ -76,7 +83,13 @@ export function createDrainButton({ name, drained }, queue) {
 function describeControl(event) {
   switch (event.type) {
     case "landing_paused":
-      return `Paused landing${event.allow_urgent ? ", except for urgent changes" : ""}: ${event.reason}`;
+      return `Paused landing${event.allow_urgent ? ", except for urgent changes" : ""}${event.until_ms ? ` until ${formatDateTime(event.until_ms)}` : ""}: ${event.reason}`;
+    case "freeze_window_set":
+      return `Set freeze window ${event.name}: ${event.from} to ${event.to}, ${event.zone}`;
+    case "freeze_window_removed":
+      return `Removed freeze window ${event.name}`;
+    case "freeze_lifted":
+      return `Lifted the freeze${event.only_urgent ? " for urgent changes" : ""}`;
     case "landing_resumed":
       return "Resumed landing";
     case "rollback_decided":

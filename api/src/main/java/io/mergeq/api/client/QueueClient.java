@@ -1,7 +1,6 @@
 package io.mergeq.api.client;
 
 import com.google.common.base.Joiner;
-import io.mergeq.api.RevertRequest;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.BatchSubmitRequest;
@@ -27,6 +26,7 @@ import io.mergeq.api.QueueNames;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.RequiredCiChecks;
+import io.mergeq.api.RevertRequest;
 import io.mergeq.api.SessionToken;
 import io.mergeq.api.ShadowReport;
 import io.mergeq.api.SignInCode;

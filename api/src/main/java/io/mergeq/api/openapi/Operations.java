@@ -1,6 +1,5 @@
 package io.mergeq.api.openapi;
 
-import io.mergeq.api.RevertRequest;
 import static io.mergeq.api.openapi.Operation.Parameter.createQuery;
 import static io.mergeq.api.openapi.Operation.createGet;
 import static io.mergeq.api.openapi.Operation.createPost;
@@ -40,6 +39,7 @@ import io.mergeq.api.ReceiverTestResult;
 import io.mergeq.api.RecoveryReport;
 import io.mergeq.api.RecoveryRequest;
 import io.mergeq.api.RequiredCiChecks;
+import io.mergeq.api.RevertRequest;
 import io.mergeq.api.RevokedSession;
 import io.mergeq.api.SessionToken;
 import io.mergeq.api.ShadowReport;
@@ -114,7 +114,12 @@ final class Operations {
                     ChangeExplanation.class,
                     WAIT),
             createPost("/v1/changes/{id}/cancel", "cancelChange", "Cancel a change", null, ChangeDetail.class),
- createPost("/v1/changes/{id}/revert", "revertChange", "Queue the revert of a landed change, or open its pull request (administrators only)", RevertRequest.class, RevertRequest.Response.class),
+            createPost(
+                    "/v1/changes/{id}/revert",
+                    "revertChange",
+                    "Queue the revert of a landed change, or open its pull request (administrators only)",
+                    RevertRequest.class,
+                    RevertRequest.Response.class),
             createPost(
                     "/v1/change-confirmations",
                     "confirmChanges",

@@ -29,7 +29,9 @@ public final class RevertCommand implements Callable<Integer> {
             description = "The id of the change that reverts. Repeating it has no effect. Default: a random id.")
     private @Nullable String id;
 
-    @Option(names = "--wait", description = "Follow that change until it is final. Exit with 0 if it lands, else with 1.")
+    @Option(
+            names = "--wait",
+            description = "Follow that change until it is final. Exit with 0 if it lands, else with 1.")
     private boolean waitsForVerdict;
 
     @Mixin
@@ -40,8 +42,8 @@ public final class RevertCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        RevertRequest request =
-                new RevertRequest(Objects.requireNonNullElseGet(id, () -> "revert-" + SubmitCommand.generateId()), reason);
+        RevertRequest request = new RevertRequest(
+                Objects.requireNonNullElseGet(id, () -> "revert-" + SubmitCommand.generateId()), reason);
         RevertRequest.Response response = clientOptions.createClient().revertChange(landedId, request);
         if (response.id() == null) {
             output.printResponse(response, writer -> writer.println(response.pullRequestUrl()));

@@ -140,8 +140,7 @@ public final class SubmitCommand implements Callable<Integer> {
     static int followChange(String id, ClientOptions clientOptions, OutputOptions output) {
         PrintWriter errors = output.getErrorWriter();
         errors.println(id + " accepted");
-        ChangeDetail change =
-                new ChangeFollower(clientOptions::loadConfig, errors::println).awaitVerdict(id);
+        ChangeDetail change = new ChangeFollower(clientOptions::loadConfig, errors::println).awaitVerdict(id);
         new ChangePrinter(output, Clock.systemUTC()).printVerdict(change);
         VerdictDetail verdict = Objects.requireNonNull(change.verdict());
         if (change.state() == ChangeState.LANDED && !Boolean.TRUE.equals(verdict.lost())) {

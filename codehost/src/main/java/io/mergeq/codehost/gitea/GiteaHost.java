@@ -229,7 +229,10 @@ public final class GiteaHost implements CodeHost {
 
     @Override
     public String openPullRequest(String headBranch, String title, String body) {
-        JsonNode pull = api.repository.sendJson("POST", "/pulls", Map.of("head", headBranch, "base", getMainlineBranch(), "title", title, "body", body));
+        JsonNode pull = api.repository.sendJson(
+                "POST",
+                "/pulls",
+                Map.of("head", headBranch, "base", getMainlineBranch(), "title", title, "body", body));
         return Json.requireValue(pull, "/html_url").asText();
     }
 

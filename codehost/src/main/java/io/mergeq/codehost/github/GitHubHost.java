@@ -1,6 +1,5 @@
 package io.mergeq.codehost.github;
 
-import io.mergeq.codehost.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -16,6 +15,7 @@ import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Comments;
 import io.mergeq.codehost.CommitStatus;
+import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.codehost.LfsCopier;
 import io.mergeq.codehost.MergedPullRequest;
@@ -314,7 +314,10 @@ public final class GitHubHost implements CodeHost {
     @Override
     public String openPullRequest(String headBranch, String title, String body) {
         limits.writes.recordUrgentWrite();
-        JsonNode pull = api.repositoryWrites.sendJson("POST", "/pulls", Map.of("head", headBranch, "base", getMainlineBranch(), "title", title, "body", body));
+        JsonNode pull = api.repositoryWrites.sendJson(
+                "POST",
+                "/pulls",
+                Map.of("head", headBranch, "base", getMainlineBranch(), "title", title, "body", body));
         return Json.requireValue(pull, "/html_url").asText();
     }
 

@@ -12,6 +12,7 @@ import io.mergeq.codehost.reconciler.PullRequestQueue.Progress;
 import io.mergeq.core.model.ChangeId;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Keeps the statuses of queued pull requests current. An update costs one write, and no read of the host. Thread-safe. */
 final class ProgressReporter {
     private static final long ESTIMATE_STEP_S = 300;
+    private static final int MAX_HOURS_WITHOUT_DATE = 12;
     private static final DateTimeFormatter TIME_FORMAT =
             DateTimeFormatter.ofPattern("HH:mm 'UTC'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -111,7 +113,7 @@ final class ProgressReporter {
                 pullRequest,
                 id,
                 "Queued"
-                        + estimate.map(time -> ", expected to land by " + TIME_FORMAT.format(time))
+                        + estimate.map(time -> ", expected to land by " + formatEstimate(time, now))
                                 .orElse("") + ". " + summary + " " + progress.action());
         // The interval between renewals doubles, which bounds the writes for a change that is always late.
         Instant minExpirationTime = now.plus(Duration.between(previous.firstWriteTime(), now));
@@ -138,6 +140,14 @@ final class ProgressReporter {
                         && !progress.summary().equals(shown.summary())
                 ? GENERAL_SUMMARY
                 : progress.summary();
+    }
+
+    /** A freeze can postpone a landing by days. */
+    private static String formatEstimate(Instant time, Instant now) {
+        return (Duration.between(now, time).toHours() < MAX_HOURS_WITHOUT_DATE
+                        ? ""
+                        : LocalDate.ofInstant(time, ZoneOffset.UTC) + " ")
+                + TIME_FORMAT.format(time);
     }
 
     /** Rounds up, so that a small change of the estimate causes no write. */

@@ -79,7 +79,7 @@ class ReconcilerTest {
         assertThat(pullRequest.status)
                 .isEqualTo(new CommitStatus(
                         CommitStatus.State.PENDING,
-                        "Queued, expected to land by 10:05 UTC. 1 build is running. No action is needed.",
+                        "Queued, expected to land by 2130-01-01 10:05 UTC. 1 build is running. No action is needed.",
                         "https://queue.invalid/#/changes/pr-1-1"));
         assertThat(host.writeCount).isOne();
         assertThat(queue.entriesById).containsOnlyKeys(FIRST);

@@ -1,8 +1,5 @@
 package io.mergeq.coordinator.http;
 
-import io.mergeq.codehost.CodeHostException;
-import io.mergeq.git.revert.RevertRefusedException;
-import java.util.function.Supplier;
 import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
@@ -11,6 +8,7 @@ import io.mergeq.api.ErrorCode;
 import io.mergeq.api.QueueNames;
 import io.mergeq.api.SubmitResponse;
 import io.mergeq.api.mapping.StatusMapper;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.coordinator.auth.RepositoryRights.Level;
 import io.mergeq.coordinator.queues.QueueDirectory;
@@ -21,6 +19,7 @@ import io.mergeq.coordinator.submission.PendingChangeLimit;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.QueueName;
+import io.mergeq.git.revert.RevertRefusedException;
 import io.mergeq.git.submission.BranchRequest;
 import io.mergeq.git.submission.InvalidBranchException;
 import io.mergeq.git.submission.SubmissionResult;
@@ -31,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /** Accepts branches of the repository. A repeated submission confirms its change. */
 record BranchRoutes(
@@ -75,7 +75,8 @@ record BranchRoutes(
                         new ChangeId(body.id()), body.ref(), call.getUserName(), queue.isAdministrator())
                 .withExpectedCommit(body.expectedCommit())
                 .withPriority(StatusMapper.toPriority(body.priority()));
-        return deferResponse(() -> service.submitBranch(request).thenApply(result -> createResponse(result, confirmer)));
+        return deferResponse(
+                () -> service.submitBranch(request).thenApply(result -> createResponse(result, confirmer)));
     }
 
     /** The wait holds no thread, so the clients of a remote that hangs cannot use up the limit on writes. */

@@ -35,7 +35,8 @@ record RevertRoutes(QueueAccess access, QueueDirectory queues, BranchRoutes bran
         Optional<RevertPullRequests> pullRequests = services.getPullRequests().map(PullRequestService::getReverts);
         ChangeConfirmer confirmer = ConfirmationRoutes.createConfirmer(queue, call);
         return branches.deferResponse(() -> pullRequests.isPresent()
-                ? reverts.openPullRequest(request, pullRequests.get()).thenApply(url -> new RevertRequest.Response(null, url))
+                ? reverts.openPullRequest(request, pullRequests.get())
+                        .thenApply(url -> new RevertRequest.Response(null, url))
                 : reverts.submitRevert(request)
                         .thenApply(result -> new RevertRequest.Response(
                                 BranchRoutes.createResponse(result, confirmer).id(), null)));
@@ -51,10 +52,13 @@ record RevertRoutes(QueueAccess access, QueueDirectory queues, BranchRoutes bran
         } else if (landing.commit() == null) {
             throw createRefusal(id, "is simulated, and has no commit to revert");
         } else if (!change.queue().equals(queue.getName())) {
-            throw createRefusal(id, "landed in queue " + change.queue() + ", which has been removed; revert commit "
-                    + landing.commit() + " with git");
+            throw createRefusal(
+                    id,
+                    "landed in queue " + change.queue() + ", which has been removed; revert commit " + landing.commit()
+                            + " with git");
         } else {
-            return new RevertService.Request(new ChangeId(body.id()), change, landing.commit(), call.getUserName(), body.reason());
+            return new RevertService.Request(
+                    new ChangeId(body.id()), change, landing.commit(), call.getUserName(), body.reason());
         }
     }
 

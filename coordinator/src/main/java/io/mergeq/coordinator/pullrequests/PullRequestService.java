@@ -1,6 +1,5 @@
 package io.mergeq.coordinator.pullrequests;
 
-import io.mergeq.codehost.reconciler.RevertPullRequests;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.mergeq.api.HealthProblem;
@@ -12,6 +11,7 @@ import io.mergeq.codehost.reconciler.PullRequestReader;
 import io.mergeq.codehost.reconciler.PullRequestRepository;
 import io.mergeq.codehost.reconciler.ReconcilerLoop;
 import io.mergeq.codehost.reconciler.RepositoryQueues;
+import io.mergeq.codehost.reconciler.RevertPullRequests;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;

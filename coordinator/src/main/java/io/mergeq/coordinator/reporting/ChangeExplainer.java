@@ -56,6 +56,7 @@ public final class ChangeExplainer {
             WaitStatus status,
             List<String> stackedChanges,
             List<ChangeId> formerDependencies,
+            PauseWaits pauses,
             boolean isInOutage,
             @Nullable FailureEvidence evidence) {}
 
@@ -118,6 +119,7 @@ public final class ChangeExplainer {
                             formerDependencies.stream()
                                     .map(PendingChange::getId)
                                     .toList(),
+                            PauseWaits.captureSchedule(queue, change),
                             WaitClassifier.isInOutage(queue, change),
                             FailureEvidence.findEvidence(queue, change, failedBuilds)));
         }
@@ -174,6 +176,12 @@ public final class ChangeExplainer {
         Optional<ChangeForecast> forecast = queueForecast.flatMap(all -> all.findChange(id));
         Optional<ChangeForecast> outcome = forecast.filter(known -> !subject.isInOutage());
         String warning = outcome.map(known -> findWarning(subject, known)).orElse(null);
+        Optional<ChangeExplanation.Estimate> unpausedEstimate =
+                forecast.filter(known -> isPredictable).map(ChangeForecast::findEstimate);
+        String freezeNotice = unpausedEstimate
+                .filter(estimate -> status.reason() != WaitReason.PAUSED && status.reason() != WaitReason.LANDING)
+                .map(subject.pauses()::describeComingFreeze)
+                .orElse("");
         ChangeTimeline timeline = new ChangeTimeline(service.getHistory(), id);
         ChangeDetail change = addFailedGroups(subject.change(), timeline);
         return new ChangeExplanation(
@@ -182,12 +190,15 @@ public final class ChangeExplainer {
                 status.reason(),
                 status.summary(),
                 status.nextStep()
+                        .withDetails(freezeNotice)
                         .withDetails(warning != null && subject.evidence() != null ? WaitStatus.EARLY_FIX_ADVICE : ""),
                 timeline.findNotice(),
                 warning,
                 outcome.map(ChangeForecast::getLandProbability).orElse(null),
-                forecast.filter(known -> isPredictable)
-                        .map(ChangeForecast::findEstimate)
+                unpausedEstimate
+                        .map(estimate -> status.reason() == WaitReason.LANDING
+                                ? estimate
+                                : subject.pauses().postponeEstimate(estimate))
                         // The forecast has no time for a check of the mainline or a push.
                         .filter(estimate -> status.reason() == WaitReason.LANDING || estimate.landAtMs() > nowMs)
                         .orElse(null),

@@ -18,7 +18,6 @@ import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.HoldReason;
 import io.mergeq.core.model.JobStatus;
-import io.mergeq.core.model.LandingPause;
 import io.mergeq.core.model.Priority;
 import io.mergeq.core.model.RequiredJob;
 import io.mergeq.core.model.SessionLimits;
@@ -72,12 +71,13 @@ final class WaitClassifier {
         }
         // This hold is a normal step under overload, so it must not hide a pause or a problem.
         WaitStatus status = classifyWait(queue, submissions, change, /* hold= */ null);
-        return status.isPredictable() ? GroupWaits.describeVerification(queue, change) : status;
+        return status.isPredictable() && status.reason() != WaitReason.PAUSED
+                ? GroupWaits.describeVerification(queue, change)
+                : status;
     }
 
     private WaitStatus classifyWait(
             QueueView queue, SubmissionView submissions, PendingChange change, @Nullable HoldReason hold) {
-        LandingPause pause = queue.getLandingPause();
         String remoteError = queue.getMainline().getRemoteError();
         Optional<String> rollback = RollbackCheck.findProblem(queue.getMainline(), queue.getName());
         Optional<HealthProblem> hostProblem = health.findProblem(HealthProblem.Kind.CODE_HOST_UNAVAILABLE);
@@ -105,14 +105,8 @@ final class WaitClassifier {
                                     "mergeq repeats the push. The refused change fails if it proves to be the cause, and otherwise lands once the remote accepts it."));
         } else if (queue.getMainline().isLanding(change.getId())) {
             return new WaitStatus(WaitReason.LANDING, "It is being pushed to the mainline.");
-        } else if (pause != null && queue.isLandingPausedFor(change)) {
-            return new WaitStatus(
-                            WaitReason.PAUSED,
-                            "Builds continue, but " + pause.actor() + " paused landing: " + pause.reason())
-                    .withStepDetails(
-                            pause.allowUrgent()
-                                    ? "Urgent changes still land, so an administrator can also mark it urgent."
-                                    : "");
+        } else if (queue.isLandingPausedFor(change)) {
+            return PauseWaits.describePause(queue, change, classifyBuilds(queue, submissions, change));
         } else if (hostProblem.isPresent()) {
             return new WaitStatus(
                     WaitReason.REMOTE_ERROR,

@@ -49,7 +49,12 @@ public final class RevertService {
     private final Map<Request, CompletableFuture<String>> runningPullRequests = new ConcurrentHashMap<>();
 
     /** A request of the administrator {@code actor} for the change {@code id} that reverts {@code change}. */
-    public record Request(ChangeId id, FinalChange change, String landedCommit, String actor, @Nullable String reason) {
+    public record Request(
+            ChangeId id,
+            FinalChange change,
+            String landedCommit,
+            String actor,
+            @Nullable String reason) {
         /** One commit can land several changes, and an id can hold any character. */
         String getRefSuffix() {
             return Hashing.sha256()
@@ -87,23 +92,29 @@ public final class RevertService {
                 mirror.getRefs().getOwnRef("reverts/" + request.getRefSuffix()),
                 request.actor(),
                 /* administrator= */ true);
-        return joinRun(runningSubmissions, request, () -> startStep(() -> prepareSubmission(request, branch))
-                .thenCompose(runs::submitBranch)
-                .thenApplyAsync(result -> makeUrgent(result, request.actor()), executor));
+        return joinRun(
+                runningSubmissions,
+                request,
+                () -> startStep(() -> prepareSubmission(request, branch))
+                        .thenCompose(runs::submitBranch)
+                        .thenApplyAsync(result -> makeUrgent(result, request.actor()), executor));
     }
 
     /** Returns the URL of the revert's open pull request. */
     public CompletableFuture<String> openPullRequest(Request request, RevertPullRequests pullRequests) {
         String branch = "revert-" + request.getRefSuffix();
-        return joinRun(runningPullRequests, request, () -> startStep(() -> {
-            Optional<String> url = pullRequests.findPullRequest(branch);
-            if (url.isPresent()) {
-                return url.get();
-            }
-            Revert revert = computeRevert(request);
-            pusher.pushRevert(revert, QueueRefs.BRANCH_PREFIX + branch, request.actor(), request.reason());
-            return pullRequests.openPullRequest(revert, branch, request.actor(), request.reason());
-        }));
+        return joinRun(
+                runningPullRequests,
+                request,
+                () -> startStep(() -> {
+                    Optional<String> url = pullRequests.findPullRequest(branch);
+                    if (url.isPresent()) {
+                        return url.get();
+                    }
+                    Revert revert = computeRevert(request);
+                    pusher.pushRevert(revert, QueueRefs.BRANCH_PREFIX + branch, request.actor(), request.reason());
+                    return pullRequests.openPullRequest(revert, branch, request.actor(), request.reason());
+                }));
     }
 
     /** An answered request keeps its answer, although its revert may since have landed or been cancelled. */
@@ -128,7 +139,8 @@ public final class RevertService {
                             return change != null && !change.isUrgent();
                         })
                         .join()) {
-            service.executeCommand(new Control.SetChangeUrgent(accepted.id(), true, actor)).join();
+            service.executeCommand(new Control.SetChangeUrgent(accepted.id(), true, actor))
+                    .join();
         }
         return result;
     }

@@ -6,8 +6,12 @@ import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.ChangeExplanation.WaitReason;
 import io.mergeq.api.ChangeState;
+import io.mergeq.api.ControlEndpoint.FreezeWindowRequest;
+import io.mergeq.api.ControlEndpoint.PauseRequest;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.HealthProblem;
+import io.mergeq.api.NextStep;
+import io.mergeq.api.client.ControlClient;
 import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.coordinator.landing.FailureIsolation;
 import io.mergeq.core.command.AttributionCommand;
@@ -34,6 +38,7 @@ import io.mergeq.core.model.SessionId;
 import io.mergeq.core.model.SessionLimits;
 import io.mergeq.core.model.Submission;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -84,6 +89,29 @@ class ExplanationRoutesTest {
         assertThat(paused.waitReason()).isEqualTo(WaitReason.PAUSED);
         assertThat(paused.summary()).contains("admin", "release freeze");
         assertThat(paused.estimate()).isNull();
+    }
+
+    @Test
+    void namesTheEndOfATimedPauseAndOfAFreezeThatFollowsIt() {
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.LATEST));
+        openSession();
+        submitChange("a", "x");
+        submitChange("b", "x");
+        runBuild("a", BuildResult.PASSED);
+        ControlClient controls = server.createClient("admin").getControls();
+        long untilMs = Instant.parse("2090-01-06T17:00:00Z").toEpochMilli();
+
+        controls.pauseLanding(new PauseRequest("release", null, untilMs));
+        ChangeExplanation paused = explainChange("b");
+        assertThat(paused.summary()).endsWith("admin paused landing until Fri 2090-01-06 17:00 UTC: release");
+        assertThat(paused.nextStep().actor()).isEqualTo(NextStep.Actor.NOBODY);
+        assertThat(paused.estimate().earliestAtMs()).isEqualTo(untilMs);
+
+        controls.setFreezeWindow(new FreezeWindowRequest("weekend", "Fri 16:00", "Mon 08:00", "UTC", null, null));
+        ChangeExplanation frozen = explainChange("b");
+        assertThat(frozen.summary()).contains("Mon 2090-01-09 08:00 UTC");
+        assertThat(frozen.estimate().landAtMs())
+                .isEqualTo(Instant.parse("2090-01-09T08:00:00Z").toEpochMilli());
     }
 
     @Test

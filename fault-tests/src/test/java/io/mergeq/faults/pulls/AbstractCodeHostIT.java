@@ -1,12 +1,12 @@
 package io.mergeq.faults.pulls;
 
-import io.mergeq.api.client.QueueClient;
-import io.mergeq.api.RevertRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.ChangeState;
+import io.mergeq.api.RevertRequest;
+import io.mergeq.api.client.QueueClient;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.codehost.WebhookHint;
 import io.mergeq.config.ClientConfig;
@@ -177,19 +177,22 @@ abstract class AbstractCodeHostIT {
     }
 
     @Test
-    @Order(9)
+    @Order(14)
     void revertOpensOnePullRequestThatLandsAfterItsReview() {
-        TestPullRequest faulty = createScenario("faulty").openPullRequest("txt").enterQueue().expectMerged();
+        TestPullRequest faulty =
+                createScenario("faulty").openPullRequest("txt").enterQueue().expectMerged();
         String landedId = faulty.findLanding().orElseThrow().change().id();
         QueueClient client = deployment.getClient();
 
-        String url = client.revertChange(landedId, new RevertRequest("first", "@everyone <b>")).pullRequestUrl();
+        String url = client.revertChange(landedId, new RevertRequest("first", "@everyone <b>"))
+                .pullRequestUrl();
         assertThat(client.revertChange(landedId, new RevertRequest("second", null)))
                 .isEqualTo(new RevertRequest.Response(null, url));
         assertThat(deployment.listMainlineFiles()).contains("m0/faulty.txt");
 
         long number = Long.parseLong(url.substring(url.lastIndexOf('/') + 1));
-        String commit = deployment.getRepository()
+        String commit = deployment
+                .getRepository()
                 .runGit("ls-remote", deployment.queryHost(TestHost::getCloneUrl), "refs/heads/revert-*")
                 .substring(0, 40);
         deployment.updateHost(host -> {
@@ -197,7 +200,9 @@ abstract class AbstractCodeHostIT {
             host.setRequiredCheck(commit, true);
             host.setLabel(number, faulty.getReviewer(), true);
         });
-        deployment.waitUntil("the merge of the revert", () -> deployment.queryHost(host -> host.readPullRequest(number)).mergeCommit() != null);
+        deployment.waitUntil(
+                "the merge of the revert",
+                () -> deployment.queryHost(host -> host.readPullRequest(number)).mergeCommit() != null);
 
         assertThat(deployment.listMainlineFiles()).doesNotContain("m0/faulty.txt");
         assertThatThrownBy(() -> client.revertChange(landedId, new RevertRequest("third", null)))

@@ -1,6 +1,5 @@
 package io.mergeq.git.revert;
 
-import java.util.StringJoiner;
 import com.google.common.collect.Lists;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.git.GitChange;
@@ -11,6 +10,7 @@ import io.mergeq.git.SquashedMessage;
 import io.mergeq.git.TreeMerger;
 import io.mergeq.git.submission.AcceptedBranch;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +47,9 @@ public final class RevertCalculator {
         String earlierRevert = findEffectiveRevert(revert.revertedCommits().get(0), tip);
         if (earlierRevert != null) {
             throw new RevertRefusedException(
-                    id, "is already reverted by " + describeCommit(earlierRevert) + "; if a later change has restored its edits, revert that one");
+                    id,
+                    "is already reverted by " + describeCommit(earlierRevert)
+                            + "; if a later change has restored its edits, revert that one");
         }
         TreeMerger.Merge merge = merger.mergeTrees(landedCommit, tip, revert.tree());
         if (!merge.clean()) {
@@ -75,7 +77,8 @@ public final class RevertCalculator {
                             + "; revert them with git, and submit the result");
         }
         List<String> ownCommits = branch.analysis().ownCommits();
-        List<String> ancestors = listLines("log", "--first-parent", "--format=%H %T", "-" + (ownCommits.size() + 1), landedCommit);
+        List<String> ancestors =
+                listLines("log", "--first-parent", "--format=%H %T", "-" + (ownCommits.size() + 1), landedCommit);
         int count = Lists.transform(ancestors, line -> line.substring(line.indexOf(' ') + 1))
                 .indexOf(merge.tree());
         return createRevert(
@@ -114,14 +117,18 @@ public final class RevertCalculator {
         }
         // Git accepts -m 1 also for a commit with one parent.
         return "cannot be reverted exactly, because later edits conflict"
-                + (merge.conflictingPaths().isEmpty() ? "" : " in " + ModifiedPaths.formatPaths(merge.conflictingPaths()))
-                + laterEdits + "; revert those first, or run 'git revert -m 1 " + String.join(" ", revert.revertedCommits())
+                + (merge.conflictingPaths().isEmpty()
+                        ? ""
+                        : " in " + ModifiedPaths.formatPaths(merge.conflictingPaths()))
+                + laterEdits + "; revert those first, or run 'git revert -m 1 "
+                + String.join(" ", revert.revertedCommits())
                 + "' on a new branch, resolve the conflicts, and submit it";
     }
 
     /** Returns the latest commit up to {@code tip} that says that it reverts {@code commit}, unless it is reverted itself. */
     private @Nullable String findEffectiveRevert(String commit, String tip) throws GitException {
-        List<String> reverts = listLines("rev-list", "--first-parent", "-1", "--grep=^This reverts commit " + commit, commit + ".." + tip);
+        List<String> reverts = listLines(
+                "rev-list", "--first-parent", "-1", "--grep=^This reverts commit " + commit, commit + ".." + tip);
         return reverts.isEmpty() || findEffectiveRevert(reverts.get(0), tip) != null ? null : reverts.get(0);
     }
 
@@ -131,8 +138,9 @@ public final class RevertCalculator {
     }
 
     private @Nullable ChangeId findChangeId(String commit) throws GitException {
-        return SquashedMessage.findChangeId(
-                mirror.getGit().runCommand("log", "-1", "--format=format:%B", commit).output());
+        return SquashedMessage.findChangeId(mirror.getGit()
+                .runCommand("log", "-1", "--format=format:%B", commit)
+                .output());
     }
 
     private List<String> listLines(String... arguments) throws GitException {

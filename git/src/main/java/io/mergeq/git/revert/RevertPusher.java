@@ -32,9 +32,16 @@ public record RevertPusher(Mirror mirror, CommitOptions options, InstantSource c
             }
             long timeS = clock.instant().getEpochSecond();
             String commit = new CommitWriter(mirror, options)
-                    .writeCommit(revert.tree(), List.of(revert.landedCommit()), identity + " " + timeS + " +0000", timeS, message);
+                    .writeCommit(
+                            revert.tree(),
+                            List.of(revert.landedCommit()),
+                            identity + " " + timeS + " +0000",
+                            timeS,
+                            message);
             GitResult push = mirror.pushRefs(
-                    List.of("--force-with-lease=" + ref + ":" + existing, commit + ":" + ref), PUSH_TIMEOUT, List.of(ref));
+                    List.of("--force-with-lease=" + ref + ":" + existing, commit + ":" + ref),
+                    PUSH_TIMEOUT,
+                    List.of(ref));
             if (push.exitStatus() == 0) {
                 return commit;
             } else if (push.output().contains("declined")) {
@@ -68,7 +75,8 @@ public record RevertPusher(Mirror mirror, CommitOptions options, InstantSource c
         if (!description.startsWith(content)) {
             throw new RevertRefusedException(
                     revert.change(),
-                    "cannot be reverted while " + ref + " has other commits than its revert; rename or delete that ref");
+                    "cannot be reverted while " + ref
+                            + " has other commits than its revert; rename or delete that ref");
         }
         return description.equals(content + expectedText) && !mirror.isOnMainline(commit);
     }

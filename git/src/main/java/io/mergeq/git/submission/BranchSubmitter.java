@@ -1,11 +1,11 @@
 package io.mergeq.git.submission;
 
-import io.mergeq.git.GitChange;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.state.SubmissionLog;
 import io.mergeq.git.CommitOptions;
+import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitTask;
 import io.mergeq.git.Mirror;
@@ -122,7 +122,8 @@ public final class BranchSubmitter {
     /** Returns the commit of the change with which the id of {@code request} was answered, or else that of its ref's pending change. */
     public Optional<String> findSubmittedCommit(BranchRequest request) {
         return answers.findSubmission(request.id())
-                .or(() -> pending.readQueue(view -> view.findChangeOfBranch(request.ref())).flatMap(answers::findSubmission))
+                .or(() -> pending.readQueue(view -> view.findChangeOfBranch(request.ref()))
+                        .flatMap(answers::findSubmission))
                 .map(submission -> GitChange.fromPayload(submission.payload()).commit());
     }
 

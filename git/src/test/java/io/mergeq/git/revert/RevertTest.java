@@ -42,7 +42,8 @@ class RevertTest {
     @ValueSource(booleans = {false, true})
     void undoesOnlyItsMemberOfALanding(boolean mergesCommits) throws IOException {
         AcceptedBranch middle = createChange("middle", "main", "b", "c");
-        List<String> commits = landChanges(mergesCommits, createChange("first", "main", "a"), middle, createChange("last", "main", "d"));
+        List<String> commits = landChanges(
+                mergesCommits, createChange("first", "main", "a"), middle, createChange("last", "main", "d"));
 
         Revert revert = computeRevert(middle, commits.get(1));
 
@@ -53,11 +54,13 @@ class RevertTest {
     @Test
     void undoesEveryCommitOfAFastForward() throws IOException {
         AcceptedBranch change = createChange("change", "main", "a", "b");
-        remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", change.change().commit());
+        remote.getRemoteGit()
+                .runCommand("update-ref", "refs/heads/main", change.change().commit());
 
         Revert revert = computeRevert(change, change.change().commit());
 
-        assertThat(revert.revertedCommits()).containsExactly(remote.resolveRevision("main"), remote.resolveRevision("main^"));
+        assertThat(revert.revertedCommits())
+                .containsExactly(remote.resolveRevision("main"), remote.resolveRevision("main^"));
         assertThat(listFiles(revert)).containsExactly("README");
     }
 
@@ -98,7 +101,9 @@ class RevertTest {
                 .isInstanceOf(RevertRefusedException.class)
                 .hasMessageContaining("conflict in a (newest first: commit " + pushedCommit + ", change later);")
                 .hasMessageContaining("git revert -m 1 " + landedCommit);
-        assertThat(remote.getCloneGit().runUnchecked("", List.of("revert", "-m", "1", landedCommit)).output())
+        assertThat(remote.getCloneGit()
+                        .runUnchecked("", List.of("revert", "-m", "1", landedCommit))
+                        .output())
                 .contains("CONFLICT");
     }
 
@@ -135,7 +140,8 @@ class RevertTest {
         assertThat(pushRevert(revert, "ada")).isEqualTo(first);
         assertThat(pushRevert(revert, "bob")).isNotEqualTo(first).isEqualTo(remote.resolveRevision(REF));
 
-        String foreignCommit = remote.createBranch("revert", "revert", Map.of("z", "text")).commit();
+        String foreignCommit =
+                remote.createBranch("revert", "revert", Map.of("z", "text")).commit();
         assertThatThrownBy(() -> pushRevert(revert, "bob")).hasMessageContaining("has other commits than its revert");
         assertThat(remote.resolveRevision(REF)).isEqualTo(foreignCommit);
     }
@@ -156,7 +162,8 @@ class RevertTest {
         String base = remote.resolveRevision(startPoint);
         List<String> commits = new ArrayList<>();
         for (String path : paths) {
-            commits.add(remote.createBranch(id, commits.isEmpty() ? base : id, Map.of(path, id)).commit());
+            commits.add(remote.createBranch(id, commits.isEmpty() ? base : id, Map.of(path, id))
+                    .commit());
         }
         return new AcceptedBranch(
                 new ChangeSpec(new ChangeId(id), "author", "title", List.of("target"), 1, null),
@@ -165,11 +172,13 @@ class RevertTest {
     }
 
     private List<String> landChanges(boolean mergesCommits, AcceptedBranch... changes) throws IOException {
-        List<String> commits = new ChangeApplier(mirror, new CommitOptions(mergesCommits, CommitOptions.DEFAULT.committer(), null))
+        List<String> commits = new ChangeApplier(
+                        mirror, new CommitOptions(mergesCommits, CommitOptions.DEFAULT.committer(), null))
                 .applyChanges(
                         mirror.fetchMainline(),
                         Stream.of(changes)
-                                .map(change -> new BuildRequest.TreeChange(change.getId(), change.change().toPayload()))
+                                .map(change -> new BuildRequest.TreeChange(
+                                        change.getId(), change.change().toPayload()))
                                 .toList(),
                         timeS)
                 .commits();
@@ -187,6 +196,8 @@ class RevertTest {
     }
 
     private List<String> listFiles(Revert revert) throws IOException {
-        return mirror.getGit().runCommand("ls-tree", "-z", "--name-only", revert.tree()).splitFields();
+        return mirror.getGit()
+                .runCommand("ls-tree", "-z", "--name-only", revert.tree())
+                .splitFields();
     }
 }

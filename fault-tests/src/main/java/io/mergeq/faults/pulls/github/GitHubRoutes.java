@@ -142,8 +142,9 @@ final class GitHubRoutes {
                 description.validateRequest(operation, context.queryParamMap().keySet(), body));
         JsonNode response;
         synchronized (model) {
-            response = Json.MAPPER.valueToTree(new RestOperations(model, formatRepositoryUrl(context), installationToken, isAdministrator)
-                    .executeOperation(operation, context.queryParamMap(), body));
+            response = Json.MAPPER.valueToTree(
+                    new RestOperations(model, formatRepositoryUrl(context), installationToken, isAdministrator)
+                            .executeOperation(operation, context.queryParamMap(), body));
         }
         if (description.getSuccessStatus(operation) == 204) {
             context.status(204);
@@ -194,9 +195,8 @@ final class GitHubRoutes {
         }
         GraphQlEndpoint.Response response;
         synchronized (model) {
-            response = graphQl.executeQuery(
-                    request,
-                    new GraphQlObjects(model, formatRepositoryUrl(context)).createRoot());
+            response =
+                    graphQl.executeQuery(request, new GraphQlObjects(model, formatRepositoryUrl(context)).createRoot());
         }
         requireNoProblems(response.result().getErrors());
         chargeCost(context, Limit.GRAPHQL_POINTS_PER_HOUR, response.points());

@@ -99,10 +99,15 @@ record RestOperations(RepositoryModel model, String repositoryUrl, String instal
             }
             case "pulls/create" -> {
                 String branch = body.path("head").asText();
-                if (model.pulls.stream().anyMatch(pull -> pull.open && !pull.fromFork && pull.headBranch.equals(branch))) {
+                if (model.pulls.stream()
+                        .anyMatch(pull -> pull.open && !pull.fromFork && pull.headBranch.equals(branch))) {
                     throw new HttpResponseException(422, "a pull request already exists for " + branch);
                 }
-                RepositoryModel.Pull pull = model.addPull(body.path("title").asText(), branch, /* fromFork= */ false, body.path("base").asText());
+                RepositoryModel.Pull pull = model.addPull(
+                        body.path("title").asText(),
+                        branch,
+                        /* fromFork= */ false,
+                        body.path("base").asText());
                 pull.author = "mergeq[bot]";
                 yield Map.of("html_url", repositoryUrl + "/pull/" + pull.number);
             }
