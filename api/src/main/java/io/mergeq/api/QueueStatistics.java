@@ -40,8 +40,8 @@ public record QueueStatistics(
         LANDING_BUILD("The build that landed it"),
         /** The build's assumptions held, so this is mostly a flake. */
         FAILED_BUILDS("A build that failed or was lost"),
-        /** The time until its builds began again, after a hold or a direct push had invalidated the earlier ones. */
-        INVALIDATED_BUILDS("A hold or a direct push"),
+        /** It was held, or a hold or a direct push invalidated its builds. A hold for lack of slots does not count here. */
+        HOLD_OR_DIRECT_PUSH("A hold or a direct push"),
         PUSH_OR_PAUSE("The push, or the end of a pause");
 
         private final String description;

@@ -33,7 +33,7 @@ record OutcomeDigest(
         TestRuns testRuns) {
     static final int MAX_TARGETS = 100;
 
-    static OutcomeDigest read(HistoryReader history, FinalChangeSummary summary) {
+    static OutcomeDigest read(HistoryReader history, WaitingTimes waits, FinalChangeSummary summary) {
         FinalChange change = Objects.requireNonNull(history.findChange(summary.id()));
         ChangeOutcome outcome = change.outcome();
         Map<BuildKind, Long> buildTimesMs = new EnumMap<>(BuildKind.class);
@@ -49,7 +49,7 @@ record OutcomeDigest(
                         .limit(MAX_TARGETS)
                         .toList(),
                 buildTimesMs,
-                WaitingTimes.computeTimesMs(history, summary.index(), outcome),
+                waits.computeTimesMs(summary.index(), outcome),
                 listAllTargetsCauses(change),
                 TestRuns.of(outcome));
     }

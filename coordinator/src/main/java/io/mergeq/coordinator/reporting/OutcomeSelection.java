@@ -15,6 +15,7 @@ record OutcomeSelection(List<OutcomeDigest> digests, long totalCount) {
         QueueName queue = cached.get(0).summary().queue();
         long firstCachedIndex = cached.get(0).summary().queueIndex();
         TimeRange.Indexes indexes = range.selectChanges(history, queue);
+        WaitingTimes waits = new WaitingTimes(history);
         long totalCount = indexes.end() - indexes.start();
         long sampleSize = Math.min(totalCount, RecentOutcomes.MAX_COUNT);
         return new OutcomeSelection(
@@ -22,7 +23,7 @@ record OutcomeSelection(List<OutcomeDigest> digests, long totalCount) {
                         .map(position -> indexes.start() + position * totalCount / sampleSize)
                         .mapToObj(index -> index >= firstCachedIndex && index < firstCachedIndex + cached.size()
                                 ? cached.get((int) (index - firstCachedIndex))
-                                : OutcomeDigest.read(history, history.getSummary(queue, index)))
+                                : OutcomeDigest.read(history, waits, history.getSummary(queue, index)))
                         .toList(),
                 totalCount);
     }

@@ -60,6 +60,7 @@ public final class RecentOutcomes {
     private List<OutcomeDigest> readDigestsAfter(long lastIndex) {
         HistoryReader reader = history.get();
         List<OutcomeDigest> added = new ArrayList<>();
+        WaitingTimes waits = new WaitingTimes(reader);
         Long cursor = null;
         do {
             Page<FinalChangeSummary> page = reader.listChanges(ChangeFilter.ALL, cursor, PAGE_SIZE);
@@ -67,7 +68,7 @@ public final class RecentOutcomes {
                 if (summary.index() <= lastIndex || added.size() == MAX_COUNT) {
                     return added;
                 }
-                added.add(OutcomeDigest.read(reader, summary));
+                added.add(OutcomeDigest.read(reader, waits, summary));
             }
             cursor = page.nextCursor();
         } while (cursor != null);

@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.reporting;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
@@ -8,6 +10,8 @@ import io.mergeq.api.QueueStatistics.WaitCause;
 import io.mergeq.coordinator.storage.ChangeFilter;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.coordinator.storage.HistoryReader;
+import io.mergeq.coordinator.storage.LoggedEvent;
+import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.BuildRecord;
 import io.mergeq.core.model.BuildResult;
@@ -33,7 +37,10 @@ final class WaitingTimes {
     private static final List<Integer> SEARCH_DEPTHS = List.of(4, 128);
 
     /** How many changes of a chain of dependencies are read to find the one that delayed the others. */
-    private static final int MAX_CHAIN_LENGTH = 8;
+    private static final int MAX_CHAIN_LENGTH = 128;
+
+    private static final int MAX_HELD_DEPENDENCY_COUNT = 16;
+    private static final int MAX_EVENT_COUNT = 16;
 
     /**
      * When a change failed, or needed only its push.
@@ -42,25 +49,45 @@ final class WaitingTimes {
      */
     private record Readiness(long atMs, long slotDelayMs) {}
 
-    private WaitingTimes() {}
+    /**
+     * What a chain needs of one change whose deciding build ended at {@code endMs}.
+     *
+     * @param failedAtMs null if it landed
+     * @param blocker the dependency that became final last, if that was after {@code endMs}
+     * @param heldAtMs when the last dependency was held that the build assumed not to land, or 0
+     */
+    private record Link(
+            long endMs,
+            long slotDelayMs,
+            @Nullable Long failedAtMs,
+            @Nullable FinalChangeSummary blocker,
+            long heldAtMs) {}
+
+    private final HistoryReader history;
+
+    /** By the change's index. The chains of neighboring changes overlap, so each link is read once. */
+    private final Cache<Long, Link> links =
+            CacheBuilder.newBuilder().maximumSize(16L * MAX_CHAIN_LENGTH).build();
+
+    WaitingTimes(HistoryReader history) {
+        this.history = history;
+    }
 
     /** Returns times that add up to the latency, or none unless a build of the queue landed the change. */
-    static Map<WaitCause, Long> computeTimesMs(HistoryReader history, long index, ChangeOutcome outcome) {
+    Map<WaitCause, Long> computeTimesMs(long index, ChangeOutcome outcome) {
         BuildRecord landing = outcome.isLanded() ? findDecidingBuild(outcome) : null;
         if (landing == null) {
             return Map.of();
         }
         long passedAtMs = outcome.getEndMs(landing);
         RangeMap<Long, WaitCause> causes = classifyBuildTime(outcome, landing);
-        FinalChangeSummary blocker = findBlocker(history, index, landing.spec(), passedAtMs);
-        if (blocker != null) {
-            Readiness readiness = computeReadiness(history, blocker, MAX_CHAIN_LENGTH);
-            long unblockedAtMs = Math.max(passedAtMs, readiness.atMs());
-            causes.put(Range.closedOpen(passedAtMs, unblockedAtMs), WaitCause.DEPENDENCIES);
-            causes.put(
-                    Range.closedOpen(Math.max(passedAtMs, unblockedAtMs - readiness.slotDelayMs()), unblockedAtMs),
-                    WaitCause.DEPENDENCY_SLOTS);
-        }
+        Readiness dependencies = computeDependencyReadiness(
+                links.asMap().computeIfAbsent(index, unused -> createLink(index, outcome)), MAX_CHAIN_LENGTH);
+        long unblockedAtMs = Math.max(passedAtMs, dependencies.atMs());
+        causes.put(Range.closedOpen(passedAtMs, unblockedAtMs), WaitCause.DEPENDENCIES);
+        causes.put(
+                Range.closedOpen(Math.max(passedAtMs, unblockedAtMs - dependencies.slotDelayMs()), unblockedAtMs),
+                WaitCause.DEPENDENCY_SLOTS);
         return sumTimesMs(causes, outcome);
     }
 
@@ -76,16 +103,27 @@ final class WaitingTimes {
     }
 
     /** Assigns a cause to every instant, as if no dependency had outlasted {@code deciding}. */
-    private static RangeMap<Long, WaitCause> classifyBuildTime(ChangeOutcome outcome, BuildRecord deciding) {
+    private RangeMap<Long, WaitCause> classifyBuildTime(ChangeOutcome outcome, BuildRecord deciding) {
         // A later entry replaces the part of an earlier one that it overlaps.
         RangeMap<Long, WaitCause> causes = TreeRangeMap.create();
         causes.put(Range.all(), WaitCause.NO_BUILD);
         outcome.builds().forEach(build -> causes.put(getInterval(build, outcome), WaitCause.OTHER_BUILDS));
-        causes.put(Range.lessThan(findRestartAtMs(outcome, deciding)), WaitCause.INVALIDATED_BUILDS);
+        causes.put(Range.lessThan(findRestartAtMs(outcome, deciding)), WaitCause.HOLD_OR_DIRECT_PUSH);
         outcome.builds().stream()
                 .filter(build -> build.result() == BuildResult.FAILED || build.result() == BuildResult.LOST)
                 .filter(build -> !build.isContradicted())
                 .forEach(build -> causes.put(getInterval(build, outcome), WaitCause.FAILED_BUILDS));
+        long releasedAtMs = outcome.resolvedAtMs();
+        for (LoggedEvent logged : history.listChangeEvents(outcome.spec().id(), MAX_EVENT_COUNT)) {
+            if (logged.event() instanceof MainlineEvent.ChangeReleased) {
+                releasedAtMs = logged.timeMs();
+            } else if (logged.event() instanceof MainlineEvent.ChangeHeld held
+                    && !held.reason().isPlannerHold()) {
+                causes.put(
+                        Range.closedOpen(Math.min(logged.timeMs(), releasedAtMs), releasedAtMs),
+                        WaitCause.HOLD_OR_DIRECT_PUSH);
+            }
+        }
         causes.put(Range.lessThan(outcome.acceptedAtMs()), WaitCause.ADMISSION);
         causes.put(getInterval(deciding, outcome), WaitCause.LANDING_BUILD);
         causes.put(Range.atLeast(outcome.getEndMs(deciding)), WaitCause.PUSH_OR_PAUSE);
@@ -106,31 +144,59 @@ final class WaitingTimes {
         return restartAtMs;
     }
 
-    private static Readiness computeReadiness(HistoryReader history, FinalChangeSummary change, int chainLength) {
-        ChangeOutcome outcome =
-                Objects.requireNonNull(history.findChange(change.id())).outcome();
+    /** Returns when the last dependency of {@code link} became ready or was held. The time is 0 if none outlasted its build. */
+    private Readiness computeDependencyReadiness(Link link, int chainLength) {
+        FinalChangeSummary blocker = link.blocker();
+        Readiness readiness = new Readiness(0, 0);
+        if (blocker != null) {
+            readiness =
+                    chainLength > 0 ? computeReadiness(blocker, chainLength) : new Readiness(blocker.resolvedAtMs(), 0);
+        }
+        return link.heldAtMs() > readiness.atMs() ? new Readiness(link.heldAtMs(), 0) : readiness;
+    }
+
+    private Readiness computeReadiness(FinalChangeSummary change, int chainLength) {
+        Link link = links.asMap()
+                .computeIfAbsent(
+                        change.index(),
+                        index -> createLink(
+                                index,
+                                Objects.requireNonNull(history.findChange(change.id()))
+                                        .outcome()));
+        Readiness earlier = computeDependencyReadiness(link, chainLength - 1);
+        long readyAtMs = Math.max(link.endMs(), earlier.atMs());
+        long earliestAtMs = Math.max(link.endMs() - link.slotDelayMs(), earlier.atMs() - earlier.slotDelayMs());
+        // A failure needs no push, but it may need further builds.
+        return new Readiness(Objects.requireNonNullElse(link.failedAtMs(), readyAtMs), readyAtMs - earliestAtMs);
+    }
+
+    private Link createLink(long index, ChangeOutcome outcome) {
         BuildRecord deciding = findDecidingBuild(outcome);
         if (deciding == null) {
-            return new Readiness(outcome.resolvedAtMs(), 0);
+            return new Link(outcome.resolvedAtMs(), 0, null, null, 0);
         }
-        long ownDelayMs = Maps.filterKeys(
-                        sumTimesMs(classifyBuildTime(outcome, deciding), outcome), WaitCause::isBudgetCost)
-                .values()
-                .stream()
-                .mapToLong(Long::longValue)
-                .sum();
         long endMs = outcome.getEndMs(deciding);
-        FinalChangeSummary blocker = findBlocker(history, change.index(), deciding.spec(), endMs);
-        Readiness earlier = new Readiness(endMs, ownDelayMs);
-        if (blocker != null) {
-            earlier = chainLength > 1
-                    ? computeReadiness(history, blocker, chainLength - 1)
-                    : new Readiness(blocker.resolvedAtMs(), ownDelayMs);
-        }
-        long readyAtMs = Math.max(endMs, earlier.atMs());
-        long earliestAtMs = Math.max(endMs - ownDelayMs, earlier.atMs() - earlier.slotDelayMs());
-        // A failure needs no push, but it may need further builds.
-        return new Readiness(outcome.isLanded() ? readyAtMs : outcome.resolvedAtMs(), readyAtMs - earliestAtMs);
+        return new Link(
+                endMs,
+                Maps.filterKeys(sumTimesMs(classifyBuildTime(outcome, deciding), outcome), WaitCause::isBudgetCost)
+                        .values()
+                        .stream()
+                        .mapToLong(Long::longValue)
+                        .sum(),
+                outcome.isLanded() ? null : outcome.resolvedAtMs(),
+                findBlocker(index, deciding.spec(), endMs),
+                endMs == outcome.resolvedAtMs()
+                        ? 0
+                        : findLastHoldMs(deciding.spec().assumesNotLanded(), outcome.resolvedAtMs()));
+    }
+
+    private long findLastHoldMs(ChangeList changes, long maxTimeMs) {
+        return changes.listFirstIds(history, MAX_HELD_DEPENDENCY_COUNT).stream()
+                .flatMap(id -> history.listChangeEvents(id, MAX_EVENT_COUNT).stream())
+                .filter(logged -> logged.event() instanceof MainlineEvent.ChangeHeld && logged.timeMs() <= maxTimeMs)
+                .mapToLong(LoggedEvent::timeMs)
+                .max()
+                .orElse(0);
     }
 
     private static Map<WaitCause, Long> sumTimesMs(RangeMap<Long, WaitCause> causes, ChangeOutcome outcome) {
@@ -149,8 +215,7 @@ final class WaitingTimes {
     }
 
     /** Returns the dependency of {@code build} that became final last, if that was after {@code endMs}. */
-    private static @Nullable FinalChangeSummary findBlocker(
-            HistoryReader history, long index, BuildSpec build, long endMs) {
+    private @Nullable FinalChangeSummary findBlocker(long index, BuildSpec build, long endMs) {
         if (build.assumesLanded().isEmpty() && build.assumesNotLanded().isEmpty()) {
             return null;
         }

@@ -99,9 +99,7 @@ class StatisticsReporterTest {
         finishBuild(30, 1, BuildResult.PASSED);
         applyCommand(1_030, new Control.ResumeLanding("admin"));
 
-        assertThat(reporter.computeStatistics().waitingTimes())
-                .filteredOn(time -> time.meanMs() > 0)
-                .map(time -> time.cause() + " " + time.meanMs())
+        assertThat(listWaits(new TimeRange(0, Long.MAX_VALUE)))
                 .containsExactly("DEPENDENCIES 10", "LANDING_BUILD 20", "PUSH_OR_PAUSE 1000");
     }
 
@@ -114,6 +112,27 @@ class StatisticsReporterTest {
 
         assertThat(reporter.computeStatistics().budgetUse())
                 .contains(new QueueStatistics.BudgetUse(BuildDetail.Kind.SPECULATIVE, 0, 0, 50));
+    }
+
+    @Test
+    void countsTheWaitForTheHoldOfADependencyAndTheHoldItself() {
+        ChangeId suspect = new ChangeId("suspect");
+        submitChange(0, "slow", "x");
+        submitChange(0, "suspect", "x", "y");
+        submitChange(0, "dependent", "y");
+        fundBuild(0, "slow");
+        fundBuild(0, "suspect");
+        applyCommand(0, new Command.FundBuild(new ChangeId("dependent"), BuildKind.SPECULATIVE, List.of(suspect)));
+        finishBuild(3, 2, BuildResult.FAILED);
+        finishBuild(3, 3, BuildResult.PASSED);
+        applyCommand(20, new Command.HoldSuspect(suspect));
+        finishBuild(100, 1, BuildResult.PASSED);
+        fundBuild(100, "suspect");
+        finishBuild(103, 4, BuildResult.PASSED);
+
+        assertThat(listWaits(new TimeRange(20, 21))).containsExactly("DEPENDENCIES 17", "LANDING_BUILD 3");
+        assertThat(listWaits(new TimeRange(103, 104)))
+                .containsExactly("LANDING_BUILD 3", "FAILED_BUILDS 3", "HOLD_OR_DIRECT_PUSH 97");
     }
 
     @Test
@@ -184,6 +203,13 @@ class StatisticsReporterTest {
         assertThat(all.sampleSize()).isEqualTo(RecentOutcomes.MAX_COUNT);
         assertThat(all.latency().landedCount()).isEqualTo(6_000);
         assertThat(all.targetCosts()).containsExactly(new TargetCost("x", 6_000, 30_000));
+    }
+
+    private List<String> listWaits(TimeRange range) {
+        return reporter.computeStatistics(range).waitingTimes().stream()
+                .filter(time -> time.meanMs() > 0)
+                .map(time -> time.cause() + " " + time.meanMs())
+                .toList();
     }
 
     private StatisticsReporter createReporter(QueueService queue) {

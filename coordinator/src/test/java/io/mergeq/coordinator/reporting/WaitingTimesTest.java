@@ -12,6 +12,7 @@ import io.mergeq.api.QueueStatistics.WaitCause;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.Page;
+import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeOutcome;
@@ -26,6 +27,7 @@ import io.mergeq.simulator.generator.Profile;
 import io.mergeq.simulator.generator.WorkloadGenerator;
 import io.mergeq.simulator.workload.Workload;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -52,9 +54,14 @@ class WaitingTimesTest {
 
     private static Account computeAccount(Workload workload) {
         List<FinalChange> changes = new ArrayList<>();
+        Map<Long, ChangeId> idsBySequence = new HashMap<>();
         Simulator.runWorkload(workload, queue -> Policy.DEFAULT.createPlanner(queue, List.of()), transition -> {
             for (QueueEvent event : transition.events()) {
-                if (event instanceof QueueEvent.ChangeResolved resolved) {
+                if (event instanceof QueueEvent.ChangeAccepted accepted) {
+                    idsBySequence.put(accepted.sequence(), accepted.spec().id());
+                } else if (event instanceof MainlineEvent.ChangeReleased released) {
+                    idsBySequence.put(released.sequence(), released.change());
+                } else if (event instanceof QueueEvent.ChangeResolved resolved) {
                     changes.add(new FinalChange(
                             resolved.outcome(), new Payload("test", "", List.of()), "", "", QueueName.DEFAULT));
                 }
@@ -68,15 +75,22 @@ class WaitingTimesTest {
             if (method.getName().equals("findChange")) {
                 return changesById.get((ChangeId) arguments[0]);
             }
+            if (method.getName().equals("listChangeEvents")) {
+                return List.of();
+            }
+            if (method.getName().equals("getChangeId")) {
+                return idsBySequence.get((Long) arguments[0]);
+            }
             int end = Math.toIntExact((Long) arguments[1]);
             return new Page<>(Lists.reverse(summaries.subList(Math.max(0, end - (Integer) arguments[2]), end)), null);
         });
+        WaitingTimes waits = new WaitingTimes(history);
         List<Long> latenciesMs = new ArrayList<>();
         List<Long> costsMs = new ArrayList<>();
         for (FinalChangeSummary summary : summaries) {
             if (summary.state() == FinalState.LANDED) {
-                Map<WaitCause, Long> timesMs = WaitingTimes.computeTimesMs(
-                        history, summary.index(), changesById.get(summary.id()).outcome());
+                Map<WaitCause, Long> timesMs = waits.computeTimesMs(
+                        summary.index(), changesById.get(summary.id()).outcome());
                 assertThat(sumValues(timesMs)).isEqualTo(summary.getLatencyMs());
                 latenciesMs.add(summary.getLatencyMs());
                 costsMs.add(sumValues(Maps.filterKeys(timesMs, WaitCause::isBudgetCost)));
