@@ -77,6 +77,17 @@ class HostPollerTest {
         assertThat(pollAndRead()).contains(50L).hasSize(25);
     }
 
+    /** A known issue: that pull request should be read, so that its status "Not queued yet" ends. Invert the assertion with the fix. */
+    @Test
+    void newLeaderStillMissesAWaitingPullRequestThatLostItsLabel() throws InterruptedException {
+        queuedNumbers.forEach(tracked::removeNumber);
+        queuedNumbers.remove(50L);
+        host.statesByNumber.get(50L).labelEvent = null;
+        poller = new HostPoller(host, work, tracked, queuedNumbers, Duration.ofSeconds(1));
+
+        assertThat(pollAndRead()).isNotEmpty().doesNotContain(50L);
+    }
+
     @Test
     void newLabelPrecedesALandedPullRequestWhoseVersionHasChanged() throws InterruptedException {
         work.scheduleBulkNumber(1);
