@@ -35,11 +35,13 @@ from audit.driver.network_faults import COORDINATOR_PARTITIONS, WORKER_PARTITION
 from audit.driver.pull_requests import open_pull_requests, pause_code_host
 from audit.driver.queues.faults import GROUP_PUSH_FAULTS
 from audit.driver.queues.phases import (
+    FLAKY_AUTHORS,
     HOST_RESTORE_PHASES,
     Phase,
     add_queues,
     create_fault_phase,
     create_further_repository,
+    disable_groups,
     restore_cluster,
     run_authors,
     upgrade_with_pull_requests,
@@ -102,10 +104,12 @@ def create_queue_scenarios() -> dict[str, Scenario]:
     crashes = create_fault_phase(coordinators=[*COORDINATOR_FAULTS, *GROUP_PUSH_FAULTS], workers=WORKER_FAULTS)
     partitions = create_fault_phase(coordinators=COORDINATOR_PARTITIONS, workers=WORKER_PARTITIONS)
     failovers = create_fault_phase(coordinators=GROUP_PUSH_FAULTS)
+    flakes = create_fault_phase(FLAKY_AUTHORS, coordinators=COORDINATOR_FAULTS, workers=WORKER_FAULTS)
     return {
         "queues-crashes": create_scenario(phases=[add_queues, crashes]),
         "queues-partitions": create_scenario(phases=[add_queues, partitions], has_proxies=True),
         "queues-rollback": create_scenario(phases=[add_queues, *HOST_RESTORE_PHASES, run_authors]),
+        "queues-skipped-targets": create_scenario(phases=[add_queues, disable_groups, flakes], budget=8),
         "queues-upgrade-restore": create_scenario(
             phases=[upgrade_with_pull_requests, add_queues, run_authors, restore_cluster, failovers],
             previous_release=max(RELEASE_COMMITS),

@@ -1,6 +1,7 @@
 """Authors who queue bursts of pull requests. A file's suffix determines how pipeline.sh and the hook treat it."""
 
 import time
+from collections.abc import Callable
 from random import Random
 from typing import Any
 
@@ -13,7 +14,7 @@ from audit.record import Json
 
 # An author starts a burst once the queue has at most this many pending changes.
 MAX_PENDING_COUNT = 4
-VALID_COUNT_PER_BURST = 9
+PLAIN_COUNT_PER_BURST = 9
 SPECIAL_KINDS_PER_BURST = 2
 WITHDRAWAL_DELAY_S = 3
 
@@ -42,6 +43,9 @@ class Author:
         entry.update(branch=branch, base=parent["branch"] if parent else self._queue.branch)
         self._burst.append(entry)
         return entry
+
+    def add_valid_change(self) -> None:
+        self._add_branch("valid", "landed", self._create_files())
 
     def add_defect(self) -> None:
         self._add_branch("defect", "failed", self._create_files("defect"))
@@ -126,12 +130,10 @@ class Author:
         for flag_file in flags:
             flag_file.unlink(missing_ok=True)
 
-    def queue_burst(self, additions: list[Any]) -> None:
+    def queue_burst(self, additions: list[Callable[["Author"], None]]) -> None:
         tip = run_hosted_git(self._context, self._queue.repository, "rev-parse", self._queue.branch)
         self._context.remote.run_git("fetch", "--no-write-fetch-head", self._push_url, self._queue.branch)
         self._previous_tip, self._tip, self._burst = self._tip or tip, tip, []
-        for _ in range(VALID_COUNT_PER_BURST):
-            self._add_branch("valid", "landed", self._create_files())
         for add_branches in additions:
             add_branches(self)
         self._open_pull_requests()
@@ -151,7 +153,11 @@ ADDITIONS = [
 ]
 
 
-def queue_pull_requests(queue: Queue, context: Context, random: Random) -> None:
+def queue_pull_requests(queue: Queue, context: Context, random: Random, flake_count: int = 0) -> None:
+    """Each burst has PLAIN_COUNT_PER_BURST changes, of which flake_count are flaky, and further special ones."""
+    plain_additions = [Author.add_valid_change] * (PLAIN_COUNT_PER_BURST - flake_count) + [
+        Author.add_flake
+    ] * flake_count
     # Release 0.5 refuses the parameter queue.
     path = "/v1/queue" if queue == DEFAULT_QUEUE else f"/v1/queue?queue={queue.name}"
 
@@ -164,5 +170,5 @@ def queue_pull_requests(queue: Queue, context: Context, random: Random) -> None:
         if wait_until(has_room, 1):
             additions = additions or random.sample(ADDITIONS, len(ADDITIONS))
             selected, additions = additions[:SPECIAL_KINDS_PER_BURST], additions[SPECIAL_KINDS_PER_BURST:]
-            author.queue_burst([*selected, Author.add_revert, Author.add_merge])
+            author.queue_burst([*plain_additions, *selected, Author.add_revert, Author.add_merge])
             context.load_ended.wait(4)

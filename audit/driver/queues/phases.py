@@ -20,6 +20,7 @@ from audit.driver.upgrade import upgrade_node
 
 Phase = Callable[[Context, Random], None]
 AUTHORS: list[Task] = [partial(queue_pull_requests, queue) for queue in QUEUES]
+FLAKY_AUTHORS: list[Task] = [partial(queue_pull_requests, DEFAULT_QUEUE, flake_count=5)]
 LOAD_S = 25
 
 
@@ -65,10 +66,16 @@ def run_authors(context: Context, random: Random, tasks: Sequence[Task] = (), au
     run_tasks(context, all_tasks, str(random.random()), LOAD_S, lambda: len(ended_tasks) == len(tasks))
 
 
-def create_fault_phase(**faults_by_scope: Sequence[Task]) -> Phase:
+def disable_groups(context: Context, random: Random) -> None:
+    """A group skips no target."""
+    configuration = ["--config", context.cluster.directory / "client.yaml"]
+    context.cluster.run_checked_command("queue", "set", DEFAULT_QUEUE.name, "--max-group-size", 1, *configuration)
+
+
+def create_fault_phase(authors: list[Task] = AUTHORS, **faults_by_scope: Sequence[Task]) -> Phase:
     """The phase injects each fault once. Those of different scopes overlap."""
     injectors = [partial(inject_each_fault, scope, faults) for scope, faults in faults_by_scope.items()]
-    return partial(run_authors, tasks=injectors)
+    return partial(run_authors, tasks=injectors, authors=authors)
 
 
 def upgrade_nodes(context: Context, random: Random) -> None:

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The build command of the workers and of the CI: pipeline.sh RUN_DIRECTORY. Records the tree of each target, its
 # results and its lifetime. A target fails if it has a *.defect file, or two *.pair-N files with the same N, and once
-# for each *.flaky file. The run waits while a *.stall file of its tree has a flag of the same name.
+# for each *.flaky file of the changes under test. The run waits while a *.stall file of its tree has a flag of the same name.
 flags=$1/builds/flags
 output=$1/builds/executions/$MERGEQ_BUILD_ID.$$
 export LC_ALL=C
@@ -35,6 +35,7 @@ for target in $targets; do
     result=failed
   fi
   for path in $(grep '\.flaky$' <<<"$target_files"); do
+    [[ -n $MERGEQ_MAINLINE_COMMIT ]] && git cat-file -e "$MERGEQ_MAINLINE_COMMIT:$path" 2>/dev/null && continue
     mkdir "$flags/${path##*/}" 2>/dev/null && result=failed
   done
   [[ $result == passed ]] || status=1
