@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from random import Random
 
-from audit.driver.cluster import WORKERS
+from audit.driver.cluster import PAST_LEASE_S, WORKERS
 from audit.driver.context import Context
 from audit.driver.coordinator_faults import LEADER_FAULTS, wait_for_coordinators
 from audit.driver.polling import wait_until
@@ -22,6 +22,7 @@ Phase = Callable[[Context, Random], None]
 AUTHORS: list[Task] = [partial(queue_pull_requests, queue) for queue in QUEUES]
 FLAKY_AUTHORS: list[Task] = [partial(queue_pull_requests, DEFAULT_QUEUE, flake_count=5)]
 LOAD_S = 25
+RUN_TIMEOUT_S = 30
 
 
 def create_further_repository(context: Context) -> None:
@@ -95,17 +96,22 @@ def upgrade_with_pull_requests(context: Context, random: Random) -> None:
 
 
 def restore_cluster(context: Context, random: Random) -> None:
-    """The backup has pending changes and runs in every queue, and later ones are pending when the disks are lost."""
+    """The backup has pending changes and runs in every queue, and the CI executes a later run until builds have resumed."""
     cluster = context.cluster
     configuration = ["--config", cluster.directory / "client.yaml"]
     cluster.run_checked_command("backup", context.directory / "backup.zip", *configuration)
 
     def lose_disks(context: Context, random: Random) -> None:
         context.load_ended.wait(LOAD_S)
+        stall_file, run_count = context.get_flag_file("stall-ci"), len(context.record.ci_runs)
+        stall_file.touch()
+        wait_until(lambda: len(context.record.ci_runs) > run_count, RUN_TIMEOUT_S)
         restore_backup(context)
         cluster.stop_nodes(STALE_WORKER, signal_number=signal.SIGTERM)
         cluster.start_nodes(STALE_WORKER)
         cluster.run_checked_command("resume", "--all-queues", *configuration)
+        context.load_ended.wait(2 * PAST_LEASE_S)
+        stall_file.unlink()
 
     run_authors(context, random, [lose_disks])
 

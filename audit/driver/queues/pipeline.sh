@@ -1,9 +1,12 @@
 #!/usr/bin/env bash
 # The build command of the workers and of the CI: pipeline.sh RUN_DIRECTORY. Records the tree of each target, its
 # results and its lifetime. A target fails if it has a *.defect file, or two *.pair-N files with the same N, and once
-# for each *.flaky file of the changes under test. The run waits while a *.stall file of its tree has a flag of the same name.
+# for each *.flaky file of the changes under test. The run waits while a *.stall file of its tree has a flag of the same name,
+# or the flag stall-WORKER or stall-ci exists.
 flags=$1/builds/flags
 output=$1/builds/executions/$MERGEQ_BUILD_ID.$$
+[[ $PWD =~ /(worker-[0-9]+)/ ]]
+runner=${BASH_REMATCH[1]:-ci}
 export LC_ALL=C
 files=$(git ls-tree -r --name-only "$MERGEQ_COMMIT") || exit 75
 directories=$(git ls-tree -d --format='%(path) %(objectname)' "$MERGEQ_COMMIT") || exit 75
@@ -14,6 +17,7 @@ directories=$(git ls-tree -d --format='%(path) %(objectname)' "$MERGEQ_COMMIT") 
 } >>"$output"
 
 is_stalled() {
+  [[ -e $flags/stall-$runner ]] && return
   for path in $(grep '\.stall$' <<<"$files"); do
     [[ -e $flags/${path##*/} ]] && return
   done
