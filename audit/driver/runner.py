@@ -140,7 +140,8 @@ def run_cluster(options: Options, scenario: Scenario, record: Record) -> None:
         if scenario.configure_cluster:
             scenario.configure_cluster(context)
         if scenario.has_proxies:
-            stack.enter_context(context.network.run_proxies(create_routes(cluster, first_port)))
+            first_proxy_port = first_port and first_port + scenario.has_code_host
+            stack.enter_context(context.network.run_proxies(create_routes(cluster, first_proxy_port)))
         stack.callback(cluster.stop_all_nodes)
         cluster.start_nodes(*cluster.coordinators, *WORKERS)
         wait_for_coordinators(context)

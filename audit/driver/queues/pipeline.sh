@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # The build command of the workers and of the CI: pipeline.sh RUN_DIRECTORY. Records the tree of each target, its
 # results and its lifetime. A target fails if it has a *.defect file, or two *.pair-N files with the same N, and once
-# for each *.flaky file of the changes under test. The run waits while a *.stall file of its tree has a flag of the same name,
-# or the flag stall-WORKER or stall-ci exists.
+# for each *.flaky file of the changes under test. The run waits while a *.stall file of its tree has a flag of the
+# same name, or the flag stall-WORKER or stall-ci exists.
 flags=$1/builds/flags
 output=$1/builds/executions/$MERGEQ_BUILD_ID.$$
 [[ $PWD =~ /(worker-[0-9]+)/ ]]
