@@ -5,12 +5,9 @@ The audit's scenario `restore`, in simulated mode, saw 25 checks of the mainline
 With fewer than 64 busy slots, each change that is expected to fail got a check of its own during its first build. Nothing limited their number. In the simulator a check lasts
 as long as a build, so few overlap. In the audit, checks lasted far longer than builds, as a check of many targets can.
 
-These checks now have the limit of recovery checks: a twelfth of the budget, at least 1 and at most 4. A change that gets none waits for an ordinary check after its failure.
+Such a check now starts only while it and the baseline checks, which it replaces, are below the limit on baseline checks: a quarter of the budget, and at most 12.
 
-| `peak`, 8 hours, median p99 of seeds 1 to 12 | Before | After |
-| --- | --- | --- |
-| 10 slots, 30 changes an hour | 94.4 | 91.7 |
-| 40 slots, 120 an hour | 95.6 | 97.5 |
-| 100 slots, 300 an hour | 91.3 | 91.3 |
+The first fix gave them the limit of recovery checks, a twelfth of the budget. On `peak` with 10, 40 and 100 slots, that changed the median p99 of 12 seeds by under 3%.
+But with a planner that restarts every 42 minutes, on 60 slots, p50 rose to 104.7 minutes, against the limit of 86 in `OverloadPolicyTest`.
 
 `AdvanceChecksTest.checksForExpectedFailuresDoNotFillTheBudget` fails without the limit.

@@ -161,10 +161,12 @@ final class AdvanceChecks implements Monitor {
 
     /**
      * Returns whether the first build of a change that is expected to fail has run long enough for a check to outlast it. Such
-     * checks have a limit, because they fill the budget if they last longer than builds.
+     * checks stay within the limit on the baseline checks that they replace, because they would fill the budget if they last longer than builds.
      */
     private boolean isExpectedFailureDue(Round round) {
-        if (!checks.isBelowLimit(Purpose.PERIODIC)) {
+        int runningCount = checks.listRunningChecks(Purpose.PERIODIC).size()
+                + checks.listRunningChecks(Purpose.BASELINE).size();
+        if (runningCount >= checks.getLimit(Purpose.BASELINE)) {
             return false;
         }
         long delayMs = Math.round(EXPECTED_FAILURE_DELAY * passes.getMeanDurationMs());

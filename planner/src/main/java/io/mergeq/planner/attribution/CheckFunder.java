@@ -34,7 +34,7 @@ final class CheckFunder {
     private static final int SMALL_BUDGET_SLOTS_PER_CHECK = 4;
     private static final int SMALL_BUDGET_MAX_CHECKS = 12;
 
-    /** The ratio of the limit on baseline checks to the limits on recovery checks, tests of workers and checks for expected failures. */
+    /** The ratio of the limit on baseline checks to the limit on recovery checks and on tests of workers. */
     private static final int BASELINES_PER_OTHER_CHECK = 3;
 
     private final QueueView queue;

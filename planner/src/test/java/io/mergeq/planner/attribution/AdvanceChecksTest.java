@@ -60,7 +60,7 @@ class AdvanceChecksTest {
         applyCommand(new Command.OpenSession(SESSION, "worker", 40));
         passBuildAt(startChange("earlier"), BUILD_DURATION_MS);
 
-        for (int index = 0; index < 10; index++) {
+        for (int index = 0; index < 20; index++) {
             ChangeId suspect = submitChange("suspect-" + index);
             applyCommand(new Command.HoldChanges(List.of(suspect), HoldReason.UNVERIFIED));
             applyCommand(new Command.ReleaseChanges(List.of(suspect)));
@@ -70,7 +70,7 @@ class AdvanceChecksTest {
             attribution.planRound(nowMs).forEach(this::applyCommand);
         }
 
-        assertThat(queue.getAttribution().getRunningChecks()).hasSize(3);
+        assertThat(queue.getAttribution().getRunningChecks()).hasSize(10);
     }
 
     private BuildId startChange(String id) {
