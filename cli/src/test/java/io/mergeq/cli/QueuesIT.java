@@ -136,6 +136,10 @@ class QueuesIT {
                         .standardOutput())
                 .isEqualToIgnoringWhitespace("update cancelled");
 
+        cluster.runCommand("pause", "--queue=release", "--until=9000-01-01T00:00Z")
+                .assertSuccess();
+        assertThat(cluster.runCommand("resume", "--all-queues").assertSuccess().standardError())
+                .contains("Queue release/1 stays paused until Wed 9000-01-01 00:00 UTC, unless you run");
         cluster.runCommand("resume", "--queue=release").assertSuccess();
         runInClone(own, "submit", "--queue=release/1", "--ref=backport", "--wait")
                 .assertSuccess();

@@ -35,6 +35,11 @@ public final class ResumeCommand extends AbstractControlCommand {
                     .printf(
                             "Queue %1$s stays frozen%2$s, unless you run 'mergeq freeze lift --queue %1$s'.%n",
                             queue.queue(), pause.describeEnd());
+        } else if (pause != null && pause.untilMs() != null) {
+            getErrorWriter()
+                    .printf(
+                            "Queue %1$s stays paused%2$s, unless you run 'mergeq resume --queue %1$s'.%n",
+                            queue.queue(), pause.describeEnd());
         } else if (pause != null) {
             getErrorWriter()
                     .printf("Queue %1$s stays paused until you run 'mergeq resume --queue %1$s'.%n", queue.queue());
