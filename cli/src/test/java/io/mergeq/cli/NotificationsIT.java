@@ -124,6 +124,7 @@ class NotificationsIT {
                 .contains("Discarded");
         cluster.stopAllNodes();
         assertOnlyConfigurationHasSecrets();
+        assertThat(directory.resolve("coordinator-1/node.log")).content().doesNotContain("CompositeMeterRegistry");
     }
 
     private void addReceivers() throws IOException {

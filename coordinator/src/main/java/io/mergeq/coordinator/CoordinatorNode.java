@@ -1,5 +1,6 @@
 package io.mergeq.coordinator;
 
+import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import io.mergeq.api.HealthProblem;
 import io.mergeq.codehost.CodeHosts;
@@ -203,7 +204,8 @@ public final class CoordinatorNode implements AutoCloseable {
             gate = supervisor.getLaunchGate();
         }
         addCloseAction(JobScheduler.start(config, launcher, controller.getQueueService(), health, gate)::close);
-        Notifier notifier = Notifier.start(config, receivers, controller.getQueueService(), health);
+        Notifier notifier =
+                new Notifier(config, receivers, controller.getQueueService(), health, Ticker.systemTicker());
         addCloseAction(notifier::close);
         addCloseAction(HttpServer.start(
                 config,
@@ -215,6 +217,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 health,
                 queues,
                 notifier)::close);
+        notifier.start();
     }
 
     private QueueSupervisor startQueues(

@@ -62,7 +62,7 @@ public final class Notifier implements MeterBinder, AutoCloseable {
 
     private record RunningSender(ReceiverSender sender, DeliveryMetrics metrics, ScheduledExecutorService executor) {}
 
-    Notifier(
+    public Notifier(
             CoordinatorConfig config,
             NotificationsFile file,
             QueueService service,
@@ -85,11 +85,9 @@ public final class Notifier implements MeterBinder, AutoCloseable {
         health.addCheck(HealthProblem.Kind.NOTIFICATIONS_FAILING, this::findProblem);
     }
 
-    public static Notifier start(
-            CoordinatorConfig config, NotificationsFile file, QueueService service, ClusterHealth health) {
-        Notifier notifier = new Notifier(config, file, service, health, Ticker.systemTicker());
-        PeriodicTask.scheduleTask(notifier.executor, STEP_INTERVAL_MS, STEP_INTERVAL_MS, notifier::runStep);
-        return notifier;
+    /** Call it after {@link #bindTo}, because a registry misses what was counted before it was bound. */
+    public void start() {
+        PeriodicTask.scheduleTask(executor, STEP_INTERVAL_MS, STEP_INTERVAL_MS, this::runStep);
     }
 
     public ReceiverAdministration createAdministration() {

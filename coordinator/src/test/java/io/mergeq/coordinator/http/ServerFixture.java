@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Ticker;
 import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
@@ -108,8 +109,12 @@ final class ServerFixture implements AutoCloseable {
                 .toList();
         Credentials credentials = Credentials.of(cluster.peerToken(), users);
         service.applyCommand(new Command.InitializeQueue(cluster.budget()));
-        notifier = Notifier.start(
-                base, new NotificationsFile(Optional.of(dataDirectory.resolve("coordinator.yaml"))), service, health);
+        notifier = new Notifier(
+                base,
+                new NotificationsFile(Optional.of(dataDirectory.resolve("coordinator.yaml"))),
+                service,
+                health,
+                Ticker.systemTicker());
         server = HttpServer.start(
                 new CoordinatorConfig(
                         base.clusterId(),
@@ -133,6 +138,7 @@ final class ServerFixture implements AutoCloseable {
                 health,
                 new UncheckedQueues(),
                 notifier);
+        notifier.start();
         clientConfig = cluster.createClientConfig();
         client = createClient("alice");
     }
