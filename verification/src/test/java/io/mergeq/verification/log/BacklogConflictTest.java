@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,7 +47,9 @@ class BacklogConflictTest {
         BURST_WITH_RESTARTS(100, 0),
         OUTAGE(120, LIGHT_INTERVAL_S),
         BROKEN_TARGET(120, LIGHT_INTERVAL_S),
-        PAUSE(120, LIGHT_INTERVAL_S);
+        PAUSE(120, LIGHT_INTERVAL_S),
+        /** One build for each change would take over twice the slots. */
+        OVERLOAD(240, 60);
 
         final int changeCount;
         final int intervalS;
@@ -59,7 +61,7 @@ class BacklogConflictTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = "OVERLOAD", mode = EnumSource.Mode.EXCLUDE)
     void earlierChangeWinsEachConflict(Scenario scenario) {
         List<String> wrongOutcomes = new ArrayList<>();
         int groupedRunCount = 0;
@@ -84,13 +86,14 @@ class BacklogConflictTest {
                 .isEmpty();
     }
 
-    /** An open bug: see journal/groups-order.md. */
-    @Test
-    void earlierChangeWinsAfterTwoFlakes() {
+    /** Open bugs: see journal/groups-order.md. */
+    @ParameterizedTest
+    @CsvSource({"BURST,0.2", "OVERLOAD,0"})
+    void earlierChangeWinsAfterTwoFlakesOrUnderOverload(Scenario scenario, double flakeProbability) {
         boolean hasLaterChangeWon = IntStream.rangeClosed(1, 100)
-                .mapToObj(seed -> createWorkload(Scenario.BURST, seed, 0.2))
+                .mapToObj(seed -> createWorkload(scenario, seed, flakeProbability))
                 .anyMatch(workload -> {
-                    List<String> landedIds = listLandedIds(runWorkload(Scenario.BURST, workload));
+                    List<String> landedIds = listLandedIds(runWorkload(scenario, workload));
                     return workload.changes().stream()
                             .anyMatch(change -> landedIds.contains(change.id())
                                     && !change.simulation().defects().isEmpty());
