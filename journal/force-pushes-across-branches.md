@@ -18,6 +18,6 @@ mainline lacks, also fetches the default branch and compares. A usual backport h
 
 ## Limits
 
-- A force-push of another branch counts only for that branch's queue.
+- A force-push of another branch counts only for that branch's queue. `RevertedContentTest.refusesCommitThatAForcePushRemovedFromAnotherQueuesBranch` is expected to fail.
 - Until the record exists, the check finds removed commits of the default branch, but not the original commits of a removed squashed change.
 - A change that is already pending in another queue is not checked again.

@@ -17,6 +17,9 @@ import io.mergeq.core.state.VerdictRules;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitChangeProto;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.QueueRefs;
+import io.mergeq.git.history.MoveRecords;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
@@ -317,6 +320,24 @@ class RevertedContentTest {
         history.moveMainline(oldTip);
 
         assertThatThrownBy(() -> history.branches.submitBranch("work")).hasMessageContaining(secret);
+    }
+
+    /** An open bug: see journal/force-pushes-across-branches.md. */
+    @Test
+    void refusesCommitThatAForcePushRemovedFromAnotherQueuesBranch() throws IOException {
+        String secret = history.pushCommit("work", "main", FEATURE);
+        remote.getRemoteGit().runCommand("branch", "release", "main");
+        Mirror release = queue.openMirror().withRefs(new QueueRefs("release", /* usesDefaultNames= */ false));
+        new MoveRecords(release).recordRemovedCommits(secret, release.fetchMainline());
+        assertThat(new MoveRecords(release).readRemovedCommits(release.fetchMainline()))
+                .hasSize(1);
+        history.pushCommit("work", "work", CHILD);
+
+        Throwable refusal = catchThrowable(() -> history.branches.submitBranch("work"));
+
+        assertThatThrownBy(() -> assertThat(refusal).isNotNull())
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
     }
 
     /** An open bug: see "Limits" in journal/lost-edits.md. */
