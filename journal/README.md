@@ -50,6 +50,7 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 
 - [Backup and restore](backup-and-restore.md)
 - [Delayed control requests](control-requests.md)
+- [Timed pauses and freeze windows](freeze-windows.md)
 - [The shape of core](core-shape.md)
 - [CPU starvation](cpu-starvation.md)
 - [Restarts beside a dead coordinator, and membership changes](dead-coordinator.md)
@@ -90,6 +91,7 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 - [Pins of a long queue](shared-pins.md)
 - [A silent remote](stalled-connections.md)
 - [Target analysis](target-analysis.md)
+- [The revert command](revert-command.md)
 
 ## Builds, workers and test results
 
