@@ -76,7 +76,7 @@ With the header field `worker_slots`, the simulator shows it. These are geometri
 | 1 | A and B, with one check per change, or whenever none runs | 40.7, 40.5 | 61.6, 64.3 |
 | 1 | A and B, from the first failure on, if another build runs, or always | 41.1, 40.9 | 64.4, 63.1 |
 
-`SingleSlotChecks` is A and B, whenever no such check runs. The variants are within their noise, and this one needs no memory.
+`SingleSlotChecks`, now [`RepetitionChecks`](trust-across-queues.md), is A and B, whenever no such check runs. The variants are within their noise, and this one needs no memory.
 On the evaluation seeds 30001 to 30040, it lowers p99 from 69.8 to 63.9, -8.4% (standard error 2.2), and p50 from 42.7 to 41.4, with 11 and 9 false rejections in all. That is about half of the gain on the tuning seeds.
 
 I rejected one idea by argument: to trust a worker whose build just before the failure passed. If a tenth of the farm breaks at once, each of those 80 workers would be trusted for one failure, and I estimate

@@ -227,6 +227,22 @@ class SeveralQueuesTest {
                 .isEqualTo(new BuildSource(TOOLS, "tools", "main", null, null, BuildSource.Access.NONE));
     }
 
+    @Test
+    void buildsOfAFurtherBranchStayOnOneWorkerWhileThoseOfTheDefaultQueueSpread() {
+        QueueName release = new QueueName("release");
+        applyCommand(new Control.SetQueue(release, new QueueSettings("", "release", 1, 10, 1), "admin"));
+        applyCommand(new Control.SetBudget(10, "admin"));
+        List.of("x", "y", "z").forEach(name -> applyCommand(new Command.OpenSession(new SessionId(name), name, 20)));
+
+        assertThat(Stream.of("a", "b", "c")
+                        .map(id -> getWorkerName(fundBuild(QueueName.DEFAULT, submitChange(QueueName.DEFAULT, id)))))
+                .doesNotHaveDuplicates();
+        assertThat(Stream.of("d", "e", "f")
+                        .map(id -> getWorkerName(fundBuild(release, submitChange(release, id))))
+                        .distinct())
+                .hasSize(1);
+    }
+
     private String getWorkerName(BuildId build) {
         return machine.getCluster().getLedger().findRun(build).getSpec().workerName();
     }

@@ -220,13 +220,13 @@ public final class ClusterLedger {
 
     /** Chooses among the {@link #getAvailableSessions} that have the labels of {@code job} and match {@code filter}. */
     @Nullable
-    WorkerSession findAvailableSession(String repository, RequiredJob job, Predicate<WorkerSession> filter) {
+    WorkerSession findAvailableSession(BuildSource source, RequiredJob job, Predicate<WorkerSession> filter) {
         return RepositoryAffinity.chooseSession(
-                repository,
+                source,
                 availableSessionsByLabels.entrySet().stream()
                         .filter(entry -> job.acceptsWorker(entry.getKey()))
                         .map(entry -> RepositoryAffinity.chooseSession(
-                                repository,
+                                source,
                                 entry.getValue().stream()
                                         .map(slots -> slots.session)
                                         .filter(filter)))

@@ -120,7 +120,7 @@ public final class JobLedger {
         }
         return ledger.getCluster()
                 .findAvailableSession(
-                        ledger.getSource().repository(),
+                        ledger.getSource(),
                         job,
                         session -> !excludedWorkers.contains(session.workerName())
                                 && ledger.acceptsJob(session, job.name()));

@@ -242,7 +242,7 @@ public final class SlotLedger {
 
     private @Nullable WorkerSession chooseAvailableSession(Predicate<WorkerSession> filter) {
         return RepositoryAffinity.chooseSession(
-                source.repository(),
+                source,
                 cluster.getAvailableSessions().stream()
                         .map(slots -> slots.session)
                         .filter(session -> acceptsBuilds(session) && filter.test(session)));

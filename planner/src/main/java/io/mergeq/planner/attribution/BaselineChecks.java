@@ -54,7 +54,7 @@ final class BaselineChecks implements Monitor {
     private final AttributionView attribution;
     private final FailureIndex failures;
     private final CheckFunder checks;
-    private final SingleSlotChecks singleSlotChecks;
+    private final RepetitionChecks repetitionChecks;
     private final SlowdownMonitor slowdowns;
 
     /** Whether a failure may lack a check. */
@@ -73,7 +73,7 @@ final class BaselineChecks implements Monitor {
             QueueView queue,
             FailureIndex failures,
             CheckFunder checks,
-            SingleSlotChecks singleSlotChecks,
+            RepetitionChecks repetitionChecks,
             SlowdownMonitor slowdowns,
             FailureAssessor assessor) {
         this.queue = queue;
@@ -82,7 +82,7 @@ final class BaselineChecks implements Monitor {
         this.attribution = queue.getAttribution();
         this.failures = failures;
         this.checks = checks;
-        this.singleSlotChecks = singleSlotChecks;
+        this.repetitionChecks = repetitionChecks;
         this.slowdowns = slowdowns;
     }
 
@@ -268,7 +268,7 @@ final class BaselineChecks implements Monitor {
             if ((check.purpose() == Purpose.BASELINE || check.purpose() == Purpose.PERIODIC)
                     && !mayCoverFutureFailure
                     && isRunning(check)
-                    && !singleSlotChecks.isAwaited(check)
+                    && !repetitionChecks.isAwaited(check)
                     && waiting.stream()
                             .noneMatch(entry -> entry.failure.precedesCheck(check)
                                     && queue.getRules().evidenceRules().coversPart(check, entry.targets))) {

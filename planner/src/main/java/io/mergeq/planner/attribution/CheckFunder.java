@@ -40,13 +40,13 @@ final class CheckFunder {
     private final QueueView queue;
     private final CheckSizeLimit sizeLimit;
     private final WorkerMonitor workers;
-    private final SingleSlotChecks singleSlotChecks;
+    private final RepetitionChecks repetitionChecks;
 
-    CheckFunder(QueueView queue, CheckSizeLimit sizeLimit, WorkerMonitor workers, SingleSlotChecks singleSlotChecks) {
+    CheckFunder(QueueView queue, CheckSizeLimit sizeLimit, WorkerMonitor workers, RepetitionChecks repetitionChecks) {
         this.sizeLimit = sizeLimit;
         this.queue = queue;
         this.workers = workers;
-        this.singleSlotChecks = singleSlotChecks;
+        this.repetitionChecks = repetitionChecks;
     }
 
     /** Returns when the next check is due of a fault that began at {@code sinceMs} and last failed one at {@code failedAtMs}. */
@@ -65,7 +65,7 @@ final class CheckFunder {
     /** Omits a check that waits for a job without a worker, so that it delays no other, and those with a limit of their own. */
     List<AttributionCheck> listRunningChecks(Purpose purpose) {
         return queue.getAttribution().getRunningChecks().stream()
-                .filter(check -> check.purpose() == purpose && !isStalled(check) && !singleSlotChecks.isAwaited(check))
+                .filter(check -> check.purpose() == purpose && !isStalled(check) && !repetitionChecks.isAwaited(check))
                 .toList();
     }
 

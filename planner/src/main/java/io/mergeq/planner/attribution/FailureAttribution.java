@@ -116,8 +116,8 @@ public final class FailureAttribution {
         OutageMonitor outages = new OutageMonitor(queue, failures, passes);
         WorkerMonitor workers = new WorkerMonitor(queue, failures);
         CheckSizeLimit sizeLimit = new CheckSizeLimit(queue, passes);
-        SingleSlotChecks singleSlotChecks = new SingleSlotChecks(queue, sizeLimit, workers);
-        CheckFunder checks = new CheckFunder(queue, sizeLimit, workers, singleSlotChecks);
+        RepetitionChecks repetitionChecks = new RepetitionChecks(queue, sizeLimit, workers);
+        CheckFunder checks = new CheckFunder(queue, sizeLimit, workers, repetitionChecks);
         SlowdownMonitor slowdowns = new SlowdownMonitor(queue, assessor);
         FlakeHistory flakes = new FlakeHistory(queue, assessor.getFlakeRule());
         FaultScope scope = new FaultScope(queue);
@@ -141,8 +141,8 @@ public final class FailureAttribution {
                 new CheckRetention(queue, failures, assessor),
                 new ConfirmationMonitor(queue, slowdowns, trials, assessor),
                 trials,
-                singleSlotChecks,
-                new BaselineChecks(queue, failures, checks, singleSlotChecks, slowdowns, assessor),
+                repetitionChecks,
+                new BaselineChecks(queue, failures, checks, repetitionChecks, slowdowns, assessor),
                 new AdvanceChecks(queue, checks, passes));
         queue.getLedger().getChargedBuilds().forEach(build -> chargedBuilds.put(build.getId(), build));
     }
