@@ -19,6 +19,7 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 - [Holding suspects](held-suspects.md)
 - [Hints from the errors of a build](hints.md)
 - [Estimating land times](land-time-estimate.md)
+- [What happens next, and who should act](next-steps.md)
 - [A budget far above the load](large-budgets.md)
 - [Telling a broken mainline from a defective change](mainline-checks.md)
 - [Returning to the order of acceptance](order-of-acceptance.md)

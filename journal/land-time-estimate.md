@@ -39,6 +39,23 @@ for the first 20 minutes. Trials do not model the hedges and alternative paths t
 untested explanation. On `overload` it is 15% too early; the backlog term assumes one build per waiting change.
 At `c8dd692` these were 7%, 16% and 12%, and the median errors at submission were 12.1%, 17.6% and 23.3%.
 
+## The time of a failure
+
+A dependency with a failed build was resolved at once, which showed as "Lands in about 0s" for a whole confirming build.
+`EstimateBenchmark --profiles peak --seeds 101,102` gives these median and p90 errors:
+
+| The verdict comes | After 20 minutes | After 30 minutes |
+| --- | --- | --- |
+| At once (before) | 5.8%, 20.7% | 0.0%, 10.6% |
+| One sampled build after the latest failure | 8.9%, 23.8% | 8.9%, 27.1% |
+| When its oldest running build, or a new one, has run as long as the failed one | 7.4%, 23.0% | 4.3%, 26.2% |
+| The same, and the builds of its dependents count too | 6.2%, 21.6% | 1.0%, 18.1% |
+| The same, but at once if it has no running build of its own (chosen) | 5.9%, 21.3% | 0.0%, 11.4% |
+
+The wrong guess was that each failure costs another build. In a busy queue, a dependent's build usually confirms it almost at once.
+The chosen model is no more accurate than the old one on `peak`, and equal on `flaky`. It gives a time where the confirmation is a real wait, as in an idle queue.
+A mainline check has no model, so a verdict that waits only for one has no estimate.
+
 ## Details that the manual omits (release 0.4)
 
 The estimated time assumes that the change lands. It is the median of up to 200 simulated outcomes, and its range runs from the 10th

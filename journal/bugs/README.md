@@ -279,6 +279,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [`mergeq workers` crashed on release 0.2](ops-workers-command-crashes-in-upgrade.md)
 - [The page could not narrow a pause](page-cannot-narrow-pause.md)
 - [Five details of the page were wrong](page-details.md)
+- [The page hid what controls do, and lost its position on a phone](page-navigation.md)
 - [The page refused every session from Gitea](page-refuses-code-host-session.md)
 - [`FaultScheduleIT` failed on an overloaded machine](protected-worker-suspected.md)
 - [An approval during a slow push hid a revert](pulls-approval-during-push-hides-revert.md)

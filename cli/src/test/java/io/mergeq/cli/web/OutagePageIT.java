@@ -336,9 +336,7 @@ class OutagePageIT {
             submitAndWaitForBuild(newClient, newRemote, "valid", BuildDetail.Result.PASSED);
 
             browser.openChange("valid");
-            browser.waitForText("main", "It waits for 1 unresolved dependency");
-            browser.waitForScriptResult(
-                    "return /Lands in about\\s+(0\\.|[1-9])/.test(document.querySelector('main').innerText)", true);
+            browser.waitForText("main", "It waits for 1 unresolved dependency", "no estimate yet");
 
             Files.createFile(farm.resolve("released"));
             browser.waitForText(".banner", "Landed");

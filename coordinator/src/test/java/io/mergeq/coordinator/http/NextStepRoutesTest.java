@@ -106,6 +106,27 @@ class NextStepRoutesTest {
     }
 
     @Test
+    void estimatesTheBuildThatConfirmsTheFailureOfABlocker() {
+        server.service.landProbability = 0.0;
+        applyCommand(new Command.FundBuild(FIRST, BuildKind.SPECULATIVE, List.of()));
+        BuildId failingBuild = new BuildId(++buildCount);
+        runBuild(new Command.FundBuild(SECOND, BuildKind.SPECULATIVE, List.of(FIRST)), BuildResult.PASSED);
+        landChangeAfterAnHour();
+        applyCommand(new Command.FinishBuild(failingBuild, SESSION, BuildReport.of(BuildResult.FAILED)));
+        assertThat(explainChange(SECOND).blockingChain().get(0).change().resolveAtMs())
+                .as("a verdict that seems due")
+                .isNull();
+
+        applyCommand(new Command.FundBuild(FIRST, BuildKind.SPECULATIVE, List.of()));
+
+        ChangeExplanation explanation = explainChange(SECOND);
+        assertThat(explanation.estimate().landAtMs())
+                .isGreaterThanOrEqualTo(
+                        explanation.timeMs() + Duration.ofHours(1).toMillis())
+                .isEqualTo(explanation.blockingChain().get(0).change().resolveAtMs());
+    }
+
+    @Test
     void saysWhatReleasesAChangeOfLowPriority() {
         applyCommand(new Command.HoldChanges(List.of(SECOND), HoldReason.DEFERRED));
 

@@ -22,7 +22,7 @@ public record DependencySnapshot(List<Node> nodes, Map<ChangeId, Integer> indexe
      * @param paths its running builds that can land it, and its passed ones once it has all its required passes
      * @param backlogCount the number of earlier changes that await a build, less the free slots
      * @param durationMs the duration of a passed build
-     * @param lastFailureAtMs the end of its latest failed build
+     * @param confirmationAtMs if it has a failed build, when another build should have repeated that failure
      * @param truncated whether transitive dependencies were omitted to bound the work
      */
     public record Node(
@@ -32,7 +32,7 @@ public record DependencySnapshot(List<Node> nodes, Map<ChangeId, Integer> indexe
             List<PathBuild> paths,
             int backlogCount,
             @Nullable Long durationMs,
-            @Nullable Long lastFailureAtMs,
+            @Nullable Long confirmationAtMs,
             boolean truncated) {}
 
     /** A running or passed build. {@code omittedDependencies} are the indexes of the nodes that it assumes not to land. */

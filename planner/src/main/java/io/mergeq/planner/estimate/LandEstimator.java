@@ -124,12 +124,12 @@ public final class LandEstimator {
         return Math.max(nowMs, startMs + attemptCount * sampleDurationMs(node, index));
     }
 
-    /** A failure that has been detected still needs a confirming build, which starts at about the end of the failed one. */
+    /** A failure that has been detected still needs a confirming build. */
     private long sampleFailure(Node node, int index) {
-        Long lastFailureAtMs = node.lastFailureAtMs();
-        if (lastFailureAtMs != null && !isLikely(landProbabilities[index])) {
+        Long confirmationAtMs = node.confirmationAtMs();
+        if (confirmationAtMs != null && !isLikely(landProbabilities[index])) {
             detectedAtMs[index] = nowMs;
-            return lastFailureAtMs + durations[index].sampleValueMs(Math.max(0, nowMs - lastFailureAtMs), random);
+            return Math.max(nowMs, confirmationAtMs);
         }
         long startMs = node.paths().isEmpty()
                 ? getFundingTimeMs(node)

@@ -12,6 +12,7 @@ import io.mergeq.planner.estimate.DependencySnapshot.PathBuild;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -34,6 +35,9 @@ final class SnapshotBuilder {
     private final Map<PendingChange, Selection> selections = new HashMap<>();
     private final IdentityHashMap<PendingChange, Integer> indexesByChange = new IdentityHashMap<>();
     private final List<Node> nodes = new ArrayList<>();
+
+    /** The running builds of the queue, oldest first. It is empty until a failed change needs it. */
+    private List<Build> runningBuilds = List.of();
 
     /** The latest dependencies of a change, which tend to resolve last. */
     private record Selection(List<PendingChange> dependencies, boolean truncated) {}
@@ -98,7 +102,7 @@ final class SnapshotBuilder {
         List<PendingChange> dependencies = selection.dependencies();
         List<Build> builds = new ArrayList<>();
         Long durationMs = null;
-        Long lastFailureAtMs = null;
+        Long confirmationAtMs = null;
         boolean hasRequiredPasses = VerdictRules.findEligiblePass(change) != null;
         for (Build build : change.getConclusiveBuilds()) {
             long finishedAtMs =
@@ -111,7 +115,7 @@ final class SnapshotBuilder {
                     builds.add(build);
                 }
             } else {
-                lastFailureAtMs = finishedAtMs;
+                confirmationAtMs = estimateConfirmationTimeMs(change, build, finishedAtMs);
             }
         }
         change.getGroups().stream()
@@ -133,7 +137,28 @@ final class SnapshotBuilder {
                 || dependencyIndexes.size() < dependencies.size()
                 || dependencyIndexes.stream().anyMatch(index -> nodes.get(index).truncated());
         return new Node(
-                change.getSpec(), dependencyIndexes, paths, backlogCount, durationMs, lastFailureAtMs, truncated);
+                change.getSpec(), dependencyIndexes, paths, backlogCount, durationMs, confirmationAtMs, truncated);
+    }
+
+    /**
+     * While {@code change} is being built again, the oldest running build with it, which may be a dependent's, takes as long to fail as
+     * {@code failedBuild} did. Without a running build of its own, the planner needs no further failure.
+     */
+    private long estimateConfirmationTimeMs(PendingChange change, Build failedBuild, long failedAtMs) {
+        if (change.getRunningBuilds().isEmpty()) {
+            return failedAtMs;
+        }
+        if (runningBuilds.isEmpty()) {
+            runningBuilds = queue.getPendingChanges().stream()
+                    .flatMap(head -> head.getRunningBuilds().stream())
+                    .sorted(Comparator.comparingLong(build -> build.getSpec().fundedAtMs()))
+                    .toList();
+        }
+        Build oldest = runningBuilds.stream()
+                .filter(build -> build.getHead() == change || build.includesDependency(change))
+                .findFirst()
+                .orElseThrow();
+        return oldest.getSpec().fundedAtMs() + failedBuild.getRecord().getDurationMs();
     }
 
     private List<Integer> getIndexes(Stream<PendingChange> changes) {

@@ -59,12 +59,12 @@ class LandEstimatorTest {
 
     @Test
     void passedChangeWaitsForTheConfirmationOfItsDependencysFailure() {
-        long failedAtMs = 300;
-        Node failed = new Node(createSpec(FAILING_ID), List.of(), List.of(), 0, null, failedAtMs, false);
+        long confirmationAtMs = 1_300;
+        Node failed = new Node(createSpec(FAILING_ID), List.of(), List.of(), 0, null, confirmationAtMs, false);
 
         assertThat(estimateLandTimeMs(
                         MODEL, failed, createNode("sound", List.of(0), 0, new PathBuild(0, true, List.of(0)))))
-                .isEqualTo(failedAtMs + 1_000);
+                .isEqualTo(confirmationAtMs);
     }
 
     @Test
