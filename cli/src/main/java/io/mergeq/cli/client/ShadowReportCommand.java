@@ -45,7 +45,8 @@ public final class ShadowReportCommand implements Callable<Integer> {
 
     private void printReport(ShadowReport report, PrintWriter writer) {
         if (report.merges().isEmpty()) {
-            writer.println("No merge has been followed yet. 'mergeq connect --shadow' starts shadow mode.");
+            writer.println(
+                    "No merge has been followed yet. The report covers the merges made while the cluster is in shadow mode.");
             return;
         }
         writer.printf(

@@ -58,6 +58,11 @@ record ShadowScenario(GiteaServer server, Deployment deployment) {
                 .hasMessageFindingMatch("MISSING +the branch protection, labels, webhooks and permissions");
     }
 
+    private String runShadowReport() {
+        return Programs.runMergeq(List.of(
+                "shadow-report", "--config=" + deployment.getClusterDirectory().getClientConfigFile()));
+    }
+
     void verifyShadowMode() throws IOException {
         server.sendAsAdministrator("DELETE", "/branch_protections/main", null);
         String settings = readSettings(server);
@@ -68,6 +73,7 @@ record ShadowScenario(GiteaServer server, Deployment deployment) {
                 "--shadow",
                 "--poll-interval=200ms",
                 "--token-file=" + server.createBotToken("read-token", "read:repository")));
+        assertThat(runShadowReport()).contains("No merge").doesNotContain("connect --shadow");
         String base = runGit("ls-remote", server.getCloneUrl(), "HEAD").substring(0, 40);
         runGit("fetch", server.getCloneUrl(), "HEAD");
         deployment.getClient().getControls().setBudget(0);
@@ -101,10 +107,7 @@ record ShadowScenario(GiteaServer server, Deployment deployment) {
                         tuple(right.getNumber(), Outcome.WOULD_REJECT),
                         tuple(during.getNumber(), Outcome.NOT_JUDGED),
                         tuple(fix.getNumber(), Outcome.WOULD_LAND));
-        assertThat(Programs.runMergeq(List.of(
-                        "shadow-report",
-                        "--config=" + deployment.getClusterDirectory().getClientConfigFile())))
-                .contains("would have landed 3 and rejected 1", "already broken");
+        assertThat(runShadowReport()).contains("would have landed 3 and rejected 1", "already broken");
         assertThat(runGit("ls-remote", server.getCloneUrl())).isEqualTo(refs);
         assertThat(readSettings(server)).isEqualTo(settings);
         assertThat(server.readRequestLog().requests())
