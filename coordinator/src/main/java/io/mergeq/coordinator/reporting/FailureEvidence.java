@@ -1,12 +1,14 @@
 package io.mergeq.coordinator.reporting;
 
 import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.BuildRecord;
 import io.mergeq.core.state.Build;
 import io.mergeq.core.state.BuildFailure;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +31,20 @@ record FailureEvidence(String description, boolean isMainlineRuledOut) {
         if (evidence == null) {
             return null;
         }
-        List<String> targets = evidence.getRecord().failedTargets();
         return new FailureEvidence(
                 "build " + evidence.getId()
                         + (evidence.getHead() == change ? "" : " of " + evidence.getHead() + ", which includes it,")
-                        + " failed" + (targets.isEmpty() ? "" : " on " + targets.get(0)),
+                        + " failed" + describeCause(evidence.getRecord()),
                 isRuledOut);
+    }
+
+    private static String describeCause(BuildRecord build) {
+        if (build.isMergeFailure()) {
+            return ": " + Objects.requireNonNull(build.completion()).report().message();
+        }
+        return build.failedTargets().isEmpty()
+                ? ""
+                : " on " + build.failedTargets().get(0);
     }
 
     /** Returns whether a running build of the mainline alone covers a failed build of {@code change}. */

@@ -25,15 +25,16 @@ record PauseWaits(LandingSchedule schedule, boolean isUrgent) {
         boolean isFreeze = pause.freezeWindow() != null;
         WaitStatus status = new WaitStatus(
                 WaitReason.PAUSED,
-                "Builds continue, but "
-                        + (isFreeze
-                                ? "landing is frozen" + pause.describeEnd() + " by "
+                // The cause and its end are the first clause, which a truncated commit status retains.
+                (isFreeze
+                                ? "Landing is frozen" + pause.describeEnd() + ", by "
                                 : pause.actor() + " paused landing" + pause.describeEnd() + ": ")
                         + pause.reason(),
                 pause.resumesAtMs() != null && buildStatus.isPredictable());
         if (pause.resumesAtMs() != null) {
             status = status.withNextStep(NOBODY.createStep("Landing resumes by itself at that time."));
         }
+        status = status.withStepDetails("Builds continue meanwhile.");
         if (pause.allowUrgent()) {
             return status.withStepDetails("Urgent changes still land, so an administrator can also mark it urgent.");
         }

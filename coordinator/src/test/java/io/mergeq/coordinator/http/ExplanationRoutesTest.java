@@ -12,6 +12,7 @@ import io.mergeq.api.ErrorCode;
 import io.mergeq.api.HealthProblem;
 import io.mergeq.api.NextStep;
 import io.mergeq.api.client.ControlClient;
+import io.mergeq.codehost.CommitStatus;
 import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.coordinator.landing.FailureIsolation;
 import io.mergeq.core.command.AttributionCommand;
@@ -25,8 +26,10 @@ import io.mergeq.core.model.BuildReport;
 import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.FailureReason;
 import io.mergeq.core.model.HoldReason;
 import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.MergeFailure;
 import io.mergeq.core.model.Outage;
 import io.mergeq.core.model.Payload;
 import io.mergeq.core.model.QueueName;
@@ -112,6 +115,46 @@ class ExplanationRoutesTest {
         assertThat(frozen.summary()).contains("Mon 2090-01-09 08:00 UTC");
         assertThat(frozen.estimate().landAtMs())
                 .isEqualTo(Instant.parse("2090-01-09T08:00:00Z").toEpochMilli());
+    }
+
+    @Test
+    void namesAPauseOrFreezeInATruncatedCommitStatus() {
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.LATEST));
+        submitChange("a", "x");
+        ControlClient controls = server.createClient("admin").getControls();
+        String reason = "nobody is on call during the move of the data center";
+        long untilMs = Instant.parse("2090-01-06T17:00:13Z").toEpochMilli();
+
+        controls.pauseLanding(new PauseRequest(reason, null, untilMs));
+        assertThat(formatCommitStatus("a")).contains("paused landing until Fri 2090-01-06 17:00:13 UTC");
+
+        controls.resumeLanding();
+        controls.setFreezeWindow(new FreezeWindowRequest("first-half", "00:00", "13:00", "UTC", reason, null));
+        controls.setFreezeWindow(new FreezeWindowRequest("second-half", "12:00", "01:00", "UTC", reason, null));
+        assertThat(formatCommitStatus("a")).contains("is frozen");
+    }
+
+    private String formatCommitStatus(String id) {
+        String description = "Queued, expected to land by 2090-01-06 17:05 UTC. "
+                + explainChange(id).summary();
+        return new CommitStatus(CommitStatus.State.PENDING, description, "").description();
+    }
+
+    @Test
+    void warnsOfAMergeConflictWithAPendingChange() {
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.LATEST));
+        openSession();
+        submitChange("a", "x");
+        submitChange("b", "x");
+        server.service.landProbability = 0.0;
+        String message = "change b: merge conflict in price.txt with change a";
+        MergeFailure failure = new MergeFailure(new ChangeId("b"), FailureReason.MERGE_CONFLICT);
+
+        server.service.applyCommand(new Command.FundBuild(new ChangeId("b"), BuildKind.SPECULATIVE, List.of()));
+        server.service.applyCommand(new Command.FinishBuild(
+                new BuildId(++buildCount), SESSION, new BuildReport(BuildResult.FAILED, List.of(), message, failure)));
+
+        assertThat(explainChange("b").warning()).isEqualTo("It will probably fail: build b1 failed: " + message + ".");
     }
 
     @Test
