@@ -19,7 +19,6 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 - [Holding suspects](held-suspects.md)
 - [Hints from the errors of a build](hints.md)
 - [Estimating land times](land-time-estimate.md)
-- [What happens next, and who should act](next-steps.md)
 - [A budget far above the load](large-budgets.md)
 - [Telling a broken mainline from a defective change](mainline-checks.md)
 - [Returning to the order of acceptance](order-of-acceptance.md)
@@ -46,12 +45,12 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 - [Listing one queue's history](queue-history-index.md)
 - [Who sees a queue](queue-permissions.md)
 - [What limits the latency of several queues](queues-latency-limits.md)
+- [Verdicts when many queues share many workers](trust-across-queues.md)
 
 ## State machine and replication
 
 - [Backup and restore](backup-and-restore.md)
 - [Delayed control requests](control-requests.md)
-- [Timed pauses and freeze windows](freeze-windows.md)
 - [The shape of core](core-shape.md)
 - [CPU starvation](cpu-starvation.md)
 - [Restarts beside a dead coordinator, and membership changes](dead-coordinator.md)
@@ -92,7 +91,6 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 - [Pins of a long queue](shared-pins.md)
 - [A silent remote](stalled-connections.md)
 - [Target analysis](target-analysis.md)
-- [The revert command](revert-command.md)
 
 ## Builds, workers and test results
 
@@ -129,11 +127,15 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 - [Browser sessions](browser-sessions.md)
 - [Client failover and the order of a replay](client-failover-and-replay.md)
 - [Start-up time of client commands](client-start-up.md)
+- [Timed pauses and freeze windows](freeze-windows.md)
 - [Saying what is really wrong](health-reporting.md)
 - [Launching commands and nodes](launcher.md)
 - [Many followers of one log](log-followers.md)
+- [What happens next, and who should act](next-steps.md)
+- [Notifications](notifications.md)
 - [A library for the OpenAPI document](openapi-library.md)
 - [Many readers, and oversized input](read-path.md)
+- [The revert command](revert-command.md)
 - [Importing git histories](workload-import.md)
 
 ## Measurements
@@ -143,6 +145,8 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 - [The latency tail against release 0.2](cluster-tail.md)
 - [Shedding submissions, and the state thread's cost](overload.md)
 - [Past measurements](past-measurements.md)
+- [Every change of releases 0.2 to 0.5](release-details.md)
+- [Draining a queue on 1,000 workers](thousand-workers.md)
 - [Where the time goes](where-the-time-goes.md)
 
 ## Testing and audits

@@ -49,8 +49,10 @@ Each account has the symptom, the cause, the fix and its test.
 - [A job without a worker held changes that did not need it](builds-unstaffed-job-holds-other-changes.md)
 - [`wait` hid a failed job](builds-wait-for-several-jobs.md)
 - [A change of 150,000 files stopped the worker](builds-wide-change-exhausts-worker-heap.md)
+- [Checks in advance filled a small budget](checks-in-advance-fill-the-budget.md)
 - [`CiJobsIT.duplicateAndLateJobsBuildNothingAcrossAFailover` failed once](ci-jobs-test-failed-once.md)
 - [A loss of all runners can count as evidence against a change](ci-lost-runners-count-as-failures.md)
+- [`mergeq ci release` did not find the runs of a further queue](ci-release-ignores-further-queues.md)
 - [A repeated branch submission landed a cancelled branch](client-cancelled-branch-lands.md)
 - [Two concurrent requests with one id and different commits were both acknowledged](client-concurrent-id-acknowledges-other-commit.md)
 - [Commands exited with status 0 although their output was lost](client-exit-0-without-result.md)
@@ -317,6 +319,8 @@ Each account has the symptom, the cause, the fix and its test.
 - [A pull request landed a revert that its approved diff did not show](pulls-squash-lands-unshown-revert.md)
 - [A stacked approval hid a revert](pulls-stacked-approval-hides-revert.md)
 - [A queued pull request stayed pending after `disconnect`](pulls-submit-after-disconnect-fails.md)
+- [The status of a waiting pull request outlives its label](pulls-waiting-status-outlives-label.md)
+- [Each queue of a repository had its own push interval](push-interval-counts-per-queue.md)
 - [A new leader ignored `landing.min_push_interval`](push-interval-ends-at-failover.md)
 - [Wrong answers with several queues](queues-on-a-code-host.md)
 - [A cancelled snapshot download stopped a coordinator](raft-cancelled-download-stops-node.md)
@@ -332,6 +336,10 @@ Each account has the symptom, the cause, the fix and its test.
 - [A leader that no peer could call kept leading](raft-unreachable-leader-keeps-leading.md)
 - [A recovery kept discarded cursors valid in two cases](recover-keeps-discarded-cursor.md)
 - [A code host that is restored from a backup reuses numbers](restored-code-host.md)
+- [A masked name defeated a test's quarantine](results-masked-name-defeats-quarantine.md)
+- [Maven's build cache saved a module whose tests had failed](results-maven-cache-keeps-failed-tests.md)
+- [The Maven recipe skipped tests whose output another module needs](results-maven-skipped-tests-write-output.md)
+- [A quarantined failure excused other failures](results-quarantine-excuses-other-failures.md)
 - [A change could remove a job that examines changes](review-change-removes-own-job.md)
 - [A valid container failed after its contained change had landed](review-contained-fix-changes-container.md)
 - [Stacked contained changes and their container waited for each other](review-contained-stack-wait-cycle.md)
