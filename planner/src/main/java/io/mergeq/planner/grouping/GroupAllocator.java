@@ -1,8 +1,11 @@
 package io.mergeq.planner.grouping;
 
 import io.mergeq.core.command.Command;
+import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.state.PendingChange;
 import io.mergeq.planner.JobAdmission;
 import io.mergeq.planner.verdict.FailureAssessor;
+import io.mergeq.planner.verdict.Failures;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -160,6 +163,7 @@ final class GroupAllocator {
             expandGroup(group);
             return;
         } else if (first.getPending().isFailureDeferred()
+                || (group.members.size() == 1 && keepsFailingBehindDependencies(first.getPending()))
                 || (ChangeRisks.isCertainToFail(first)
                         && first.failureCount > 1
                         && first.getPending().hasDependencies())) {
@@ -176,6 +180,15 @@ final class GroupAllocator {
             candidates.add(
                     new Candidate(maxProbability * getPriority(group), group.members, false, () -> expandGroup(group)));
         }
+    }
+
+    /** A change that cannot be held, and has a conflict or does not merge, would otherwise be built until its dependencies are final. */
+    private static boolean keepsFailingBehindDependencies(PendingChange change) {
+        return change.hasDependencies()
+                && change.getConclusiveBuilds().stream()
+                                .filter(build -> build.getRecord().result() == BuildResult.FAILED)
+                                .count()
+                        >= Failures.MAX_MATCHING_FAILURES;
     }
 
     private void expandGroup(Group group) {
@@ -265,7 +278,9 @@ final class GroupAllocator {
         if (change.hasMainlineFault) {
             return !change.isQueued && change.testNeed == 1 && isRetryDue;
         } else if (ChangeRisks.isVerified(model, change)
-                || (change.isQueued && change.getPending().isFailureDeferred())) {
+                || (change.isQueued
+                        && (change.getPending().isFailureDeferred()
+                                || keepsFailingBehindDependencies(change.getPending())))) {
             return false;
         } else if (change.blame > model.parameters.soloBlame) {
             return change.runningTestCount == 0

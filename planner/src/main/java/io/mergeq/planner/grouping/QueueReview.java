@@ -38,6 +38,10 @@ final class QueueReview {
                 continue;
             }
             PendingChange pending = change.getPending();
+            if (change.attempt != null && !intake.canHoldChange(pending)) {
+                // Only a hold ends an attempt that gives no verdict, so an urgent change continues as an ordinary one.
+                change.attempt = null;
+            }
             if (change.attempt == null && change.blame > model.parameters.holdBlame && canAwaitVerdictInPlace(change)) {
                 change.beginAttempt();
             }
