@@ -8,6 +8,7 @@ from typing import Any
 
 Json = dict[str, Any]
 JOBS_FILE = ".mergeq/jobs.yaml"
+JOB_CHECK_SUFFIX = "-check"
 TARGETS_FILE = ".mergeq/targets.yaml"
 CONTROL_OPERATIONS = ("budget", "drain", "undrain", "pause", "resume")
 FINAL_TYPES = ("change_landed", "change_failed", "change_cancelled")
@@ -96,6 +97,8 @@ class Record:
     # What the build command recorded: build, job, change, files, has_token, exposures, start, end, exit_status, and
     # cache_writers, the builds whose files it found in $HOME.
     executions: list[Json] = field(default_factory=list)
+    # The same for each check of the mainline that a CI job ran after a failed build. Its build has JOB_CHECK_SUFFIX.
+    job_checks: list[Json] = field(default_factory=list)
     # The remote's mainline, oldest first: commit, parents, change, files, and the jobs that it requires.
     mainline: list[Json] = field(default_factory=list)
     # The reflog of the remote's mainline: commit, time.

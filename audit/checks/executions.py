@@ -2,7 +2,7 @@
 
 from audit.checks.history import CLOCK_TOLERANCE_S, History
 from audit.checks.promises import Cases, Promise
-from audit.record import Json
+from audit.record import JOB_CHECK_SUFFIX, Json
 
 
 def check_executions(history: History) -> Cases:
@@ -25,6 +25,16 @@ def check_executions(history: History) -> Cases:
             yield Promise.EXIT_STATUS, execution["exit_status"] == (0 if result == "passed" else 1), evidence
 
 
+def check_job_checks(history: History) -> Cases:
+    exit_statuses = {execution["build"]: execution["exit_status"] for execution in history.record.executions}
+    for check in history.record.job_checks:
+        build = check["build"].removesuffix(JOB_CHECK_SUFFIX)
+        is_on_job = history.slot_funded[build].get("worker", "").startswith("job-")
+        yield Promise.ONE_START, is_on_job and exit_statuses.get(build) != 0, check["build"]
+        yield Promise.ENVIRONMENT, not check["has_token"], check["build"]
+        yield Promise.SANDBOX, not check["exposures"], (check["build"], check["exposures"])
+
+
 def list_visible_files(history: History, reader: Json) -> set[str]:
     """Returns the files of the reader's dependencies, and those that were ever on the mainline before it started."""
     record = history.full_record
@@ -36,8 +46,9 @@ def list_visible_files(history: History, reader: Json) -> set[str]:
 
 
 def check_caches(history: History) -> Cases:
-    writers = {execution["build"]: execution for execution in history.full_record.executions}
-    for reader in history.record.executions:
+    job_checks = history.record.job_checks
+    writers = {execution["build"]: execution for execution in history.full_record.executions + job_checks}
+    for reader in history.record.executions + job_checks:
         if reader["cache_writers"]:
             visible_files = list_visible_files(history, reader)
             invalid_writers = [
@@ -55,4 +66,4 @@ def check_logs(history: History) -> Cases:
             yield Promise.BUILD_LOG, f"audit build {request['subject']}." in request["response"]["text"], request
 
 
-CHECKS = [check_executions, check_caches, check_logs]
+CHECKS = [check_executions, check_job_checks, check_caches, check_logs]

@@ -4,7 +4,10 @@
 # A target fails if its directory has a *.defect or *.JOB-defect file, or two *.pair-N files with the same N.
 run_directory=$1
 flags=$run_directory/builds/flags
-output=$run_directory/builds/executions/$MERGEQ_BUILD_ID.$$
+name=$MERGEQ_BUILD_ID
+# After a failure, a CI job checks the mainline alone under the same id.
+[[ -z $MERGEQ_CHANGE_ID ]] && compgen -G "$run_directory/builds/executions/$name.*" >/dev/null && name+=-check
+output=$run_directory/builds/executions/$name.$$
 [[ $PWD =~ /(worker-[0-9]+)/ ]]
 worker=${BASH_REMATCH[1]}
 export LC_ALL=C
@@ -26,7 +29,7 @@ export LC_ALL=C
   if [[ $(readlink /proc/self/ns/pid) != "$2" ]]; then
     mkdir -p ~/writers
     ls ~/writers | sed 's/^/cache_writer /'
-    touch ~/writers/"$MERGEQ_BUILD_ID"
+    touch ~/writers/"$name"
   fi
 } >>"$output"
 echo "audit build $MERGEQ_BUILD_ID."

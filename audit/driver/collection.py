@@ -9,7 +9,7 @@ from audit.driver.context import Context
 from audit.driver.polling import wait_until
 from audit.driver.pull_requests import collect_pull_requests
 from audit.driver.shadow import collect_shadow_report
-from audit.record import Json, has_incident
+from audit.record import JOB_CHECK_SUFFIX, Json, has_incident
 
 IDLE_TIMEOUT_S = 180
 PIN_TIMEOUT_S = 25
@@ -96,7 +96,13 @@ def collect_git_state(context: Context) -> None:
         record.pins = remote.read_pushed_pins()
         record.remaining_pins = remote.list_pins()
     paths = sorted((context.directory / "builds/executions").iterdir())
-    record.executions = [read_execution(path) for path in paths if path.stat().st_size]
+    executions = [read_execution(path) for path in paths if path.stat().st_size]
+    record.job_checks = [execution for execution in executions if execution["build"].endswith(JOB_CHECK_SUFFIX)]
+    record.executions = [execution for execution in executions if execution not in record.job_checks]
+    # A check runs in the slot of its build.
+    ends = {check["build"].removesuffix(JOB_CHECK_SUFFIX): check["end"] for check in record.job_checks}
+    for execution in record.executions:
+        execution["end"] = max(execution["end"], ends.get(execution["build"], 0))
 
 
 def collect_final_state(context: Context) -> None:

@@ -34,6 +34,10 @@ def repeat_execution(record: Record) -> None:
     record.executions.append(record.executions[0])
 
 
+def add_job_check(**fields: object) -> Mutation:
+    return lambda record: record.job_checks.append({**record.executions[0], "build": "b1-check", **fields})
+
+
 def inherit_defect(record: Record) -> None:
     """The defect is in a commit between change a and its parent."""
     record.branch_commits["a"]["inherited_files"].append("t/ancestor.defect")
@@ -94,7 +98,7 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
     ],
     Promise.REFUND: [edit_activity("build_stopped", time_ms=17_000)],
     Promise.NO_LEAK: [fund_build(14, "a"), insert_event(70, "build_finished", build="b1", result="lost")],
-    Promise.ONE_START: [repeat_execution, edit_activity("build_started", session="other")],
+    Promise.ONE_START: [repeat_execution, edit_activity("build_started", session="other"), add_job_check()],
     Promise.NO_DUPLICATE: [
         edit_event(12, kind="speculative"),
         fund_build(25, "b"),
@@ -206,6 +210,7 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
         edit_execution(cache_writers=["b1"]),
         edit_execution(exit_status=1),
         edit_execution(files=["t/a.source", "t/unlanded.source"]),
+        combine_mutations(add_job_check(exit_status=1), edit_execution(cache_writers=["b1-check"])),
     ],
     Promise.USER_TOKEN: [edit_request("revoked_token", status=200), edit_request("valid_token", status=401)],
     Promise.LINK_FAULT: [
