@@ -569,6 +569,45 @@ More would have fit on an idle machine. They took 132 s to start. The leader was
 - `mergeq verify --strict` exited with status 0, over 149,475 events, 33,314 responses and 48,817 builds, of which at most 8,000 ran at once.
 - An acknowledgement took 171 ms at p50 and 11.3 s at p99.
 
+## Audit of release 0.6
+
+An eighth model, which wrote none of mergeq, ran the audit on groups, the team's CI, several queues and skipped targets. It added the five scenarios `queues-*`, and then wrote the fixes.
+
+### What they check
+
+The older checks read the event log of one queue. The new ones need no such index: a hook on Gitea logs every update of a ref, and the build command logs the git tree of each target and its result.
+
+| Promise | Check | Not exercised |
+| --- | --- | --- |
+| A group lands in one push, and equals the tested tree | No push ends at a commit with `Mergeq-Bisect: skip`. A build that ended before the push had the same tree on every target that a member modifies | Dependencies between targets, and the order of a conflict's winner |
+| A skipped target has passed on the same changes | Some build reported that target as passed with exactly that tree | `trusted` reuse, quarantines, and direct pushes that void a pass |
+| Runs on workers and on the CI share one budget | A run on the CI counts from its push until just before its last status | Cancellation, timeouts, `--ci-fail-fast`, Actions and Buildbot |
+| A run's branch is pushed once, sits on its mainline, has only approved code, and is deleted | The hook's log, and the files of each run | Statuses of another account |
+| A pull request lands once, in its own queue, with its own diff | Each of 15 kinds has an expected outcome. Of two rivals, exactly one lands | Patterns, weights, priorities and rights |
+| A lost push returns with the same commits, or is marked as lost | Every verdict's commit is on the mainline, unless its loss was accepted | A restore of the host together with a failover |
+
+With a budget of 8, only one group landed in a run, so these scenarios use 4: then 16 to 24 did. Groups skip no target, so `queues-skipped-targets` turns them off, and 10 changes landed on builds that had skipped some.
+
+### Findings
+
+No run landed an untested tree, lost a change or exceeded the budget.
+
+| Observation | At fault | Resolution |
+| --- | --- | --- |
+| `urgency` ended with 107 pending changes | System | [An urgent suspect stopped the queue](bugs/groups-urgent-suspect-stops-queue.md) |
+| `restore` had 25 checks of the mainline on 40 slots | System | [Checks in advance had no limit](bugs/checks-in-advance-fill-the-budget.md) |
+| `mergeq ci release` found no run of a further queue | System | [It searched only the default queue](bugs/ci-release-ignores-further-queues.md) |
+| Two failed pull requests showed as queued after a restore of Gitea | System | [The poll listed only recent updates](bugs/restored-code-host.md#a-lost-verdict-stayed-lost-for-an-hour) |
+| `restore` expected status 200 for a branch that had moved | Checker: it used the branch's last update of the run | It uses the updates before and during the request, and no longer accepts 200 there |
+| In `ci-jobs`, builds seemed to see the cache of a failed build | Checker: a job's check of the mainline has the id of that build | The check is recorded apart, must follow a failure on a job, and its cache is checked too |
+| A push that Gitea's restore discarded never returned | The new check: the leader had not learned of that push, and landed the change again | Only a reported landing must return |
+| Each failover restarts the search for the member that a hook refuses. With one every 15 to 30 s, a group of 11 waited 133 s | As designed: that search is not replicated | None |
+| A webhook during SIGTERM logs a `ClosedChannelException` as an error | Cosmetic | None |
+
+### Runs
+
+Two clusters shared 11 cores, with seed 1 and `-XX:TieredStopAtLevel=1`, at a machine load of 35 to 105. S is simulated mode, and G is git mode.
+
 ## Exact rules and limits in release 0.6
 
 ### Audit
