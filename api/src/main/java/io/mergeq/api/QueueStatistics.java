@@ -42,6 +42,8 @@ public record QueueStatistics(
         FAILED_BUILDS("A build that failed or was lost"),
         /** It was held, or a hold or a direct push invalidated its builds. A hold for lack of slots does not count here. */
         HOLD_OR_DIRECT_PUSH("A hold or a direct push"),
+        /** A build had passed, but an urgency then changed its dependencies. */
+        REORDERING("A new order, because a change became urgent"),
         PUSH_OR_PAUSE("The push, or the end of a pause");
 
         private final String description;

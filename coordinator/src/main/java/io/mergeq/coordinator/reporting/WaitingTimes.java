@@ -12,6 +12,7 @@ import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.core.event.MainlineEvent;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.BuildRecord;
 import io.mergeq.core.model.BuildResult;
@@ -20,10 +21,13 @@ import io.mergeq.core.model.CancelReason;
 import io.mergeq.core.model.ChangeList;
 import io.mergeq.core.model.ChangeOutcome;
 import io.mergeq.core.model.Verdict;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +42,9 @@ final class WaitingTimes {
 
     /** How many changes of a chain of dependencies are read to find the one that delayed the others. */
     private static final int MAX_CHAIN_LENGTH = 128;
+
+    /** Urgent changes are the first dependencies. */
+    private static final int MAX_URGENT_DEPENDENCY_COUNT = 4;
 
     private static final int MAX_HELD_DEPENDENCY_COUNT = 16;
     private static final int MAX_EVENT_COUNT = 16;
@@ -113,6 +120,7 @@ final class WaitingTimes {
                 .filter(build -> build.result() == BuildResult.FAILED || build.result() == BuildResult.LOST)
                 .filter(build -> !build.isContradicted())
                 .forEach(build -> causes.put(getInterval(build, outcome), WaitCause.FAILED_BUILDS));
+        findReorderedInterval(outcome, deciding).ifPresent(interval -> causes.put(interval, WaitCause.REORDERING));
         long releasedAtMs = outcome.resolvedAtMs();
         for (LoggedEvent logged : history.listChangeEvents(outcome.spec().id(), MAX_EVENT_COUNT)) {
             if (logged.event() instanceof MainlineEvent.ChangeReleased) {
@@ -128,6 +136,30 @@ final class WaitingTimes {
         causes.put(getInterval(deciding, outcome), WaitCause.LANDING_BUILD);
         causes.put(Range.atLeast(outcome.getEndMs(deciding)), WaitCause.PUSH_OR_PAUSE);
         return causes;
+    }
+
+    /**
+     * Returns the time from the start of the first passed build until an urgency gave the change other dependencies. {@code deciding} could not
+     * have started in that time with any budget.
+     */
+    private Optional<Range<Long>> findReorderedInterval(ChangeOutcome outcome, BuildRecord deciding) {
+        long fundedAtMs = deciding.spec().fundedAtMs();
+        return outcome.builds().stream()
+                .filter(build -> build.result() == BuildResult.PASSED && outcome.getEndMs(build) <= fundedAtMs)
+                .findFirst()
+                .flatMap(pass -> Stream.concat(
+                                Stream.of(outcome.spec().id()),
+                                deciding
+                                        .spec()
+                                        .assumesLanded()
+                                        .listFirstIds(history, MAX_URGENT_DEPENDENCY_COUNT)
+                                        .stream())
+                        .flatMap(id -> history.listChangeEvents(id, MAX_EVENT_COUNT).stream())
+                        .filter(logged -> logged.event() instanceof QueueEvent.ControlApplied)
+                        .map(LoggedEvent::timeMs)
+                        .filter(timeMs -> outcome.getEndMs(pass) <= timeMs && timeMs <= fundedAtMs)
+                        .max(Comparator.naturalOrder())
+                        .map(timeMs -> Range.closedOpen(pass.spec().fundedAtMs(), timeMs)));
     }
 
     /** Returns when the first build after the last invalidated one started, or the acceptance if none was invalidated. */

@@ -136,6 +136,25 @@ class StatisticsReporterTest {
     }
 
     @Test
+    void doesNotChargeTheBudgetForTheTimeBeforeAnUrgencyDuringAPause() {
+        applyCommand(0, new Control.PauseLanding("incident", "admin"));
+        submitChange(0, "a", "x");
+        submitChange(0, "fix", "x");
+        fundBuild(0, "a");
+        fundBuild(0, "fix");
+        finishBuild(10, 1, BuildResult.PASSED);
+        finishBuild(10, 2, BuildResult.PASSED);
+        applyCommand(1_000, new Control.SetChangeUrgent(new ChangeId("fix"), true, "admin"));
+        applyCommand(1_000, new Control.ResumeLanding("admin"));
+        fundBuild(1_000, "fix");
+        fundBuild(1_000, "a");
+        finishBuild(1_010, 3, BuildResult.PASSED);
+        finishBuild(1_010, 4, BuildResult.PASSED);
+
+        assertThat(listWaits(new TimeRange(0, Long.MAX_VALUE))).containsExactly("LANDING_BUILD 10", "REORDERING 1000");
+    }
+
+    @Test
     void countsTheChecksThatEndedInTheRange() {
         submitChange(0, "a", "x");
         for (long number = 1; number <= 400; number++) {
