@@ -61,7 +61,9 @@ final class ChangeFollower {
         ChangeDetail change = explanation.change();
         String estimateText = explanation.estimate() == null ? null : ExplanationText.formatEstimate(explanation);
         String report = change.id() + " " + describeProgress(change)
-                + (estimateText == null ? ". " + explanation.summary() : "");
+                + (estimateText == null || explanation.waitReason() == ChangeExplanation.WaitReason.PAUSED
+                        ? ". " + explanation.summary()
+                        : "");
         long latencyMs =
                 explanation.estimate() == null ? 0 : explanation.estimate().landAtMs() - change.computeStartMs();
         if (!report.equals(previousReport)

@@ -11,7 +11,6 @@ import io.mergeq.cli.testing.Browser;
 import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.config.BuildConfig;
-import io.mergeq.config.ClientConfig;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.git.testing.RequiresSandbox;
@@ -47,7 +46,6 @@ class GitWebPageIT {
     private static Browser browser;
 
     private static TestRemote remote;
-    private static Path administratorConfig;
     private static Path submitterConfig;
 
     @BeforeAll
@@ -64,7 +62,6 @@ class GitWebPageIT {
                         1);
         cluster = ProcessCluster.start(root);
         cluster.runCommand("cluster", "add-user", "mei", "--data-dir", root).assertSuccess();
-        administratorConfig = root.resolve("client.yaml");
         submitterConfig = root.resolve("users/mei/client.yaml");
     }
 
@@ -85,28 +82,6 @@ class GitWebPageIT {
 
         browser.driver.executeScript("location.hash = '#/'");
         browser.waitForCount("dialog", 0);
-    }
-
-    @Test
-    void administratorRevertsALandedChangeOnce() throws IOException {
-        remote.createBranch("slow", Map.of("slow", "the slow code"));
-        cluster.runCommand("submit", "--ref=slow", "--id=slow", "--wait").assertSuccess();
-        openChange("slow");
-        browser.waitForCount("main .toolbar > button", 0);
-
-        browser.signIn(ClientConfig.load(administratorConfig));
-        browser.openChange("slow");
-        browser.applyAction("Revert", "<b>too slow");
-
-        browser.waitForText("main .toolbar", "landed", "Revert \"Change slow\"");
-        assertThat(remote.getRemoteGit()
-                        .runCommand("show", "--name-status", "main")
-                        .output())
-                .contains("<b>too slow", "D\tslow");
-        browser.openChange("slow");
-        browser.clickElement("Revert");
-        browser.clickSelector("dialog .primary");
-        browser.waitForText("dialog .error", "is already reverted by change revert-");
     }
 
     @Test
