@@ -136,6 +136,7 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 - [A library for the OpenAPI document](openapi-library.md)
 - [Many readers, and oversized input](read-path.md)
 - [The revert command](revert-command.md)
+- [Replaying the history at other budgets](what-if.md)
 - [Importing git histories](workload-import.md)
 
 ## Measurements

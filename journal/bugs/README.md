@@ -423,5 +423,6 @@ Each account has the symptom, the cause, the fix and its test.
 - [Broken workers failed a valid change after a drain](verdict-untested-worker-confirms-failure.md)
 - [An urgent change failed to merge without a change that it overtook](verdict-urgent-merge-conflict-fails.md)
 - [Tests of quarantined workers took the only slot](verdict-worker-tests-starve-budget-of-one.md)
+- [The statistics understated the wait for slots](wait-for-budget-understated.md)
 - [A worker's crash stopped the speculation of a change](worker-crash-stops-speculation.md)
 - [Messages for a non-breaking space and a merge key did not name the cause](yaml-messages.md)
