@@ -34,7 +34,7 @@ Some fixes leave rarer cases, which their accounts describe:
   With Bazel, a [silent crash](bugs/results-quarantine-excuses-other-failures.md) goes unnoticed if a quarantined test failed in the same run. The npm recipe applies the quarantine only to a script that ends with Jest.
   A Maven module [cannot use a file](bugs/results-maven-skipped-tests-write-output.md) that a dependency's test writes into its JAR.
 - Groups: of two changes that fail only together, the later one [can win](groups-order.md#limits) under sustained overload, or after two flakes.
-  With under 64 slots, a burst with many conflicts drains 20 to 30% slower than without groups. A stack child never lands in one group with its parent, and a group has the timeout of a single build. Failed groups are missing from the statistics.
+  With under 64 slots, a burst with many conflicts drains 20 to 30% slower than without groups. A stack child never lands in one group with its parent, and a group has the timeout of a single build. Failed groups are missing from a target's slot time.
   A queue with over 32 slots forms no groups if its failures name no target. While it forms groups, the planner ignores hints, "may conflict with" can omit the real partner, and probes [fill the free slots](bugs/groups-fix-shares-its-probe.md) while the mainline is broken.
 - Your team's CI: after a restore, no queue funds a build until every queue that uses a CI has listed its branches.
   Without `--ci-fail-fast` or `--ci-timeout`, each failed run of a pipeline that skips its later checks keeps its slot until you release it. A check that never reports blocks the change that would remove it.
@@ -46,6 +46,7 @@ Some fixes leave rarer cases, which their accounts describe:
   Pull requests with one head commit share one status. After a start from old disks, a further queue's fence is read only once the queue has work.
 - [Storage](bugs/ops-K20-empty-majority.md): a majority of old disks, or of empty ones whose configuration directories are read-only, goes undetected without a repository, or if only the last minute's requests are lost.
   A single coordinator can [replay a rare landing](bugs/k21-diverged-replica-serves.md) of release 0.3 differently.
+- One check on a failing worker can [mark the mainline broken](bugs/one-check-declares-a-breakage.md).
 - Controls: a late push can land inside a [freeze](freeze-windows.md), and a [revert](revert-command.md) can miss its urgency. A waiting pull request's status can [outlive its label](bugs/pulls-waiting-status-outlives-label.md).
 
 ## Tests that are expected to fail

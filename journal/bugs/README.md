@@ -172,6 +172,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [A change with an unknown graph overtook another, which kept its targets](git-unknown-graph-overtakes-change.md)
 - [A change that gained an input at its landing lost its order](git-widened-change-loses-its-order.md)
 - [The fix of a broken mainline never left its probe](groups-fix-shares-its-probe.md)
+- [An urgent suspect stopped a queue that formed groups](groups-urgent-suspect-stops-queue.md)
 - [Healthy workers were quarantined after an outage](healthy-workers-quarantined.md)
 - [The defective changes of a long backlog failed slowly](held-defects-drain-slowly.md)
 - [A code owner's comment counted as an approval](hosts-code-owner-comment.md)
@@ -217,6 +218,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [Hardly anything landed while the leader isolated a declined change](k6-declined-change-stalls-landing.md)
 - [An author's merge restored a deleted file](merge-restores-deleted-file.md)
 - [An invalid users file breaks the client of release 0.4](old-client-fails-on-credentials-problem.md)
+- [One failed check on a failing worker can mark the mainline broken (open)](one-check-declares-a-breakage.md)
 - [`submit --wait` never returned after its coordinators were replaced](ops-K2-wait-outlives-coordinators.md)
 - [A majority of empty disks lost acknowledged changes](ops-K20-empty-majority.md)
 - [The fence named no cluster](ops-K20-two-landers.md)

@@ -31,6 +31,8 @@ class GitWebPageIT {
             count=0
             while [ -f endless ]; do count=$((count + 1)); echo "step $count"; sleep 0.2; done
             if [ -f rename ] && [ -f call ]; then exit 1; fi
+            # The verdict names this change only if its dependent has passed without it, so it must not land before that.
+            if [ "$MERGEQ_CHANGE_ID" = renamer ]; then sleep 15; fi
             if [ -f report.xml ]; then cp report.xml "$MERGEQ_TEST_REPORTS_DIRECTORY"; fi
             if [ "$MERGEQ_CHANGE_ID" = flaky ]; then
               echo "<testsuite><testcase name='&lt;u>timing'><failure/></testcase></testsuite>" >"$MERGEQ_TEST_REPORTS_DIRECTORY/flaky.xml"

@@ -1,14 +1,18 @@
 package io.mergeq.verification.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.model.BuildReport;
 import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.FinalState;
 import io.mergeq.planner.Policy;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,6 +46,39 @@ class FlakyMainlineTest {
         farm.runSeconds(maxBuildDurations * (BUILD_DURATION_S + 2));
 
         assertThat(farm.queue.getMainline().getBreakage()).isNotNull();
+    }
+
+    /** An open bug: see journal/bugs/one-check-declares-a-breakage.md. */
+    @Test
+    void failingWorkerAndOneDefectDoNotBreakTheMainline() {
+        List<Integer> workerIndexes = IntStream.range(0, 8)
+                .filter(index -> IntStream.rangeClosed(2, 5).anyMatch(count -> declaresBreakage(index, count)))
+                .boxed()
+                .toList();
+
+        assertThatThrownBy(() -> assertThat(workerIndexes).isEmpty())
+                .as("expected to fail")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private boolean declaresBreakage(int failingWorkerIndex, int dependentCount) {
+        farm = new VirtualFarm(Policy.DEFAULT, 8, 4);
+        farm.disableSnapshots();
+        farm.submitChanges("earlier", 10, 1);
+        farm.runMinutes(25);
+        VirtualFarm.Result failure = VirtualFarm.createFailure("t0");
+        farm.setModel(run -> {
+            if (run.workerName().equals("worker-" + failingWorkerIndex)) {
+                return new VirtualFarm.Result(failure.report(), Duration.ofMinutes(10));
+            }
+            return run.tree().contains("defect") ? failure : VirtualFarm.PASS;
+        });
+        farm.submitChange("defect", "t0");
+        farm.submitChanges("valid", dependentCount, 1);
+        farm.runMinutes(100);
+
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("defect");
+        return !farm.listEvents(LogEvent.MainlineBroken.class).isEmpty();
     }
 
     private void runChanges(long seed, double flakeProbability, boolean namesTarget, int changeCount) {
