@@ -16,7 +16,11 @@ public final class ApiException extends RuntimeException {
     }
 
     public ApiException(ErrorCode code, String message) {
-        this(new ApiError(code, message, null, getRetryAfterMs(code)));
+        this(code, message, null);
+    }
+
+    public ApiException(ErrorCode code, String message, @Nullable String field) {
+        this(new ApiError(code, message, field, getRetryAfterMs(code)));
     }
 
     /** Creates an error whose message is {@code field} followed by {@code problem}, such as "is required". */

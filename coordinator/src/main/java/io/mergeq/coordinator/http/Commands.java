@@ -1,6 +1,5 @@
 package io.mergeq.coordinator.http;
 
-import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.QueueService;
@@ -46,6 +45,6 @@ final class Commands {
             case UNKNOWN_PARENT -> "parent";
             default -> null;
         };
-        return new ApiException(new ApiError(code, rejection.message(), field, null));
+        return new ApiException(code, rejection.message(), field);
     }
 }
