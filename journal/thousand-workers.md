@@ -23,3 +23,23 @@ One machine shares its cores, page cache and clock among all nodes. So it leaves
 - a real partition removes the quorum.
 
 The smallest cluster for that has three coordinators of 4 cores, a client of 2, and 40 machines of one core and 4 GiB. Each of those runs 25 worker processes, which its memory limits.
+
+## Separate machines
+
+`66e8a680` replayed seed 50001 once, on virtual machines with round trips of 2 ms or more, whose processors can differ twofold. It took 21 core-hours.
+
+| Time | Fault | Effect |
+| --- | --- | --- |
+| 295 s | The leader lost power, and restarted 30 s later | The slowest submission took 1.8 s. The node was a voter again 6 s after its start |
+| 385 s | Four machines with 100 workers lost power for good | The slowest submission took 0.4 s. No other worker was ever suspected |
+| 507 s | The three coordinators were cut off from each other for 21 s | Nothing landed, none of 1,012 requests succeeded, and the slowest submission took 22.8 s |
+
+| Measure | Cluster | Simulator, with 10 slots per worker and no fault | Simulator, with one worker |
+| --- | --- | --- | --- |
+| p50 and p99, in minutes | 26.2 and 53.4 | 24.5 and 53.0 | 24.4 and 51.0 |
+| Landed, of 24,150 | 22,547 | 22,547 | 22,547 |
+
+The queue was empty after 1,115 s, with no false rejection. Submissions took 20 ms at p50 and 70 ms at p99. `verify --strict --clock-tolerance-ms 100` passed on 290,021 events, 98,695 responses and the activity logs of all 1,000 workers.
+The leader used about 2.8 cores, and a machine of workers a fifth of one.
+
+The builds were simulated, so the run says nothing about a git server under 1,000 workers. The workers' activity logs were on a disk that kept unsynced writes, so that the lost workers could be checked too.
