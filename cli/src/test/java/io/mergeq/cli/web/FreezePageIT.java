@@ -75,7 +75,8 @@ class FreezePageIT {
         String end = now.plusHours(6) + " IST";
         assertThat(cluster.runCommand("resume").assertSuccess().standardError())
                 .contains("stays frozen until", end, "freeze lift");
-        assertThat(cluster.runCommand("explain", "fix").standardOutput()).contains("Landing is frozen until", end);
+        assertThat(cluster.runCommand("explain", "fix").standardOutput())
+                .contains("Landing is frozen until", end, "can run 'mergeq freeze lift --only-urgent'");
         assertThat(cluster.runCommand("freeze", "list").standardOutput()).contains("in effect until", end);
         assertThat(client.getQueueSummary().pendingCount()).isEqualTo(2);
 

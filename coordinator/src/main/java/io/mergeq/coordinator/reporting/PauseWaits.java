@@ -38,9 +38,11 @@ record PauseWaits(LandingSchedule schedule, boolean isUrgent) {
         if (pause.allowUrgent()) {
             return status.withStepDetails("Urgent changes still land, so an administrator can also mark it urgent.");
         }
+        String markStep = change.isPrioritized() ? "" : "mark it urgent and ";
         return status.withStepDetails(
                 isFreeze
-                        ? "If it cannot wait, an administrator can mark it urgent and run 'mergeq freeze lift --only-urgent'."
+                        ? "If it cannot wait, an administrator can " + markStep
+                                + "run 'mergeq freeze lift --only-urgent'."
                         : "");
     }
 
