@@ -37,8 +37,9 @@ def apply_rotation_step(context: Context, random: Random, step: str) -> None:
         if index == 0:
             random.choice(LEADER_FAULTS)(context, random)
         start = time.time()
-        time.sleep(MIN_STAGE_S)
-        record_stage(context, name, start)
+        # The load lasts until the first rotation has ended, but it can end during a later one.
+        if not context.load_ended.wait(MIN_STAGE_S):
+            record_stage(context, name, start)
     for name in WORKERS if step == "switch" else []:
         with record_outage(context, name):
             restart_with_new_file(name)
