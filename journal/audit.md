@@ -599,6 +599,8 @@ No run landed an untested tree, lost a change or exceeded the budget.
 | `mergeq ci release` found no run of a further queue | System | [It searched only the default queue](bugs/ci-release-ignores-further-queues.md) |
 | Two failed pull requests showed as queued after a restore of Gitea | System | [The poll listed only recent updates](bugs/restored-code-host.md#a-lost-verdict-stayed-lost-for-an-hour) |
 | In `limits`, 30 of 222 answers `queue_full` lacked `retry_after_ms` | System: the conversion of a leader's rejection dropped it | That conversion uses the same delays as every other error. `CommandsTest` covers each reason |
+| In `limits`, a queue with 59 of 60 changes refused one | System: the leader had reserved the last entry for the repeated submission of a landed change | Before it refuses, it drops the reservations of final changes. It looks each up once, and only while the queue is full. `SubmissionAdmissionTest` covers it |
+| A second `rotation` outlasted the load, and each of its stages waited 60 s for a landing | Driver | A stage without load is not recorded. The first rotation always has load |
 | `restore` expected status 200 for a branch that had moved | Checker: it used the branch's last update of the run | It uses the updates before and during the request, and no longer accepts 200 there |
 | In `ci-jobs`, builds seemed to see the cache of a failed build | Checker: a job's check of the mainline has the id of that build | The check is recorded apart, must follow a failure on a job, and its cache is checked too |
 | A push that Gitea's restore discarded never returned | The new check: the leader had not learned of that push, and landed the change again | Only a reported landing must return |

@@ -47,6 +47,10 @@ final class SubmissionAdmission {
     private final QueueStore store;
     private final PendingLimits limits;
     private final Map<ChangeId, Reservation> reservationsById = new HashMap<>();
+
+    /** The reserved ids that have not been looked up in the history. */
+    private final Set<ChangeId> uncheckedIds = new HashSet<>();
+
     private final Multiset<QueueName> reservedCounts = HashMultiset.create();
     private final Map<QueueName, Long> reservedBytesByQueue = new HashMap<>();
     private final Map<QueueName, Long> buildBytesByQueue = new HashMap<>();
@@ -119,12 +123,15 @@ final class SubmissionAdmission {
         Optional<Rejection> refusal = findRefusal(queue, bytesById);
         if (refusal.isPresent()) {
             // Reading the history is slow, so only a full queue looks for repetitions of final changes.
-            bytesById.keySet().removeIf(id -> store.getHistory().findChange(id) != null);
+            bytesById.keySet().removeIf(this::isFinal);
+            uncheckedIds.stream().filter(this::isFinal).toList().forEach(this::releaseReservation);
+            uncheckedIds.clear();
             refusal = findRefusal(queue, bytesById);
         }
         if (refusal.isEmpty()) {
             bytesById.forEach((id, byteCount) -> {
                 reservationsById.put(id, new Reservation(queue.getName(), byteCount));
+                uncheckedIds.add(id);
                 reservedCounts.add(queue.getName());
                 reservedBytesByQueue.merge(queue.getName(), byteCount, Long::sum);
             });
@@ -193,7 +200,12 @@ final class SubmissionAdmission {
         return bytesById;
     }
 
+    private boolean isFinal(ChangeId id) {
+        return store.getHistory().findChange(id) != null;
+    }
+
     private void releaseReservation(ChangeId id) {
+        uncheckedIds.remove(id);
         Reservation reservation = reservationsById.remove(id);
         if (reservation != null) {
             reservedCounts.remove(reservation.queue());

@@ -51,6 +51,22 @@ class SubmissionAdmissionTest {
     }
 
     @Test
+    void repetitionOfAFinalChangeTakesNoCapacityFromANewOne() {
+        SubmissionAdmission admission = createAdmission(1, Long.MAX_VALUE);
+        cluster.submitChange("cancelled", "x", 1_000);
+        var unused = executeCommands(admission, new Command.CancelChange(new ChangeId("cancelled"), "author", true));
+        cluster.loop.advanceTime(100);
+
+        var repetition = executeCommands(admission, createSubmission("cancelled"));
+        var first = executeCommands(admission, createSubmission("first"));
+        var second = executeCommands(admission, createSubmission("second"));
+        cluster.loop.advanceTime(100);
+
+        assertThat(List.of(repetition.join(), first.join(), second.join()))
+                .containsExactly(List.of(false), List.of(false), List.of(true));
+    }
+
+    @Test
     void countsTheBytesOfBuilds() {
         for (int index = 0; index < VirtualCluster.BUDGET; index++) {
             cluster.submitChange("c" + index, "x", 1_000);
