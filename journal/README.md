@@ -146,6 +146,7 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 - [The latency tail against release 0.2](cluster-tail.md)
 - [Shedding submissions, and the state thread's cost](overload.md)
 - [Past measurements](past-measurements.md)
+- [Release 0.6 against release 0.5 and the baseline](release-0.6-comparison.md)
 - [Every change of releases 0.2 to 0.5](release-details.md)
 - [Draining a queue on 1,000 workers](thousand-workers.md)
 - [Where the time goes](where-the-time-goes.md)

@@ -369,6 +369,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [A submodule whose server has no default branch counted as an outage](review-submodule-without-default-branch-stalls.md)
 - [A reference to an unknown issue blocked a pull request](review-unknown-issue-number-blocks-pull-request.md)
 - [Steady direct pushes kept a hold after a force-push from being retried](rewrite-hold-awaits-other-pushes.md)
+- [Three suspects shared one probe forever](shared-probe-repeats.md)
 - [Signing in needed the first coordinator](sign-in-needs-first-coordinator.md)
 - [A sign-out failed during an election](sign-out-fails-during-election.md)
 - [A deposed leader's abandonment hides a rollback of the git server](stale-abandonment-hides-rollback.md)

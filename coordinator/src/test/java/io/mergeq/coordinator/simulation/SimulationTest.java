@@ -53,6 +53,14 @@ class SimulationTest {
         assertThat(results).anyMatch(result -> result.skippingBuildCount() > 0);
     }
 
+    /** In this seed, three queued changes on one target keep failing in one probe. See journal/bugs/shared-probe-repeats.md. */
+    @Test
+    void suspectsThatKeepFailingTogetherGetTheirVerdicts() {
+        assertThat(Simulation.runSeed(4544, SimulationMode.NO_REPOSITORY, line -> {})
+                        .groupLandedCount())
+                .isPositive();
+    }
+
     @ParameterizedTest
     @EnumSource
     void seedDeterminesTheRun(SimulationMode mode) {

@@ -124,9 +124,12 @@ final class ChangeRisks {
                 : computeAgeWeight(model, model.getElapsed(change.lastFailureAtMs));
     }
 
-    /** Returns whether {@code change} may share a probe with others. */
+    /** Returns whether {@code change} may share a probe. Suspects that always fail together keep equal shares of the blame, so that must end. */
     static boolean canShareProbe(ModeledChange change) {
-        return change.isBuildable && !isLosingBuilds(change) && !change.hadMergeFailure;
+        return change.isBuildable
+                && !isLosingBuilds(change)
+                && !change.hadMergeFailure
+                && change.failureCount < MAX_FAILURE_COUNT;
     }
 
     /** Returns whether {@code change} may share a build that lands it. */
