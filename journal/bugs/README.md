@@ -285,6 +285,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [Five details of the page were wrong](page-details.md)
 - [The page hid what controls do, and lost its position on a phone](page-navigation.md)
 - [The page refused every session from Gitea](page-refuses-code-host-session.md)
+- [A probe was funded and preempted in a loop](probe-preempted-at-once.md)
 - [`FaultScheduleIT` failed on an overloaded machine](protected-worker-suspected.md)
 - [An approval during a slow push hid a revert](pulls-approval-during-push-hides-revert.md)
 - [A branch was deleted with a commit that did not land](pulls-branch-deleted-with-new-commit.md)

@@ -61,6 +61,13 @@ class SimulationTest {
                 .isPositive();
     }
 
+    /** In this seed, the probe of a suspect's stack child takes the only slot of a job. */
+    @Test
+    void probeIsNotFundedAndPreemptedInALoop() {
+        assertThat(Simulation.runSeed(584, SimulationMode.JOBS, line -> {}).buildCount())
+                .isLessThan(1_000);
+    }
+
     @ParameterizedTest
     @EnumSource
     void seedDeterminesTheRun(SimulationMode mode) {

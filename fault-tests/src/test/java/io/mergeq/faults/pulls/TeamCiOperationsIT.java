@@ -9,6 +9,7 @@ import io.mergeq.api.HealthProblem;
 import io.mergeq.api.RequiredCiChecks;
 import io.mergeq.cli.testing.InstalledPrograms;
 import io.mergeq.config.LoopbackPorts;
+import io.mergeq.git.testing.RequiresSandbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster with one job on its workers and one on a CI, whose statuses the test posts to a real Gitea. */
+@RequiresSandbox
 class TeamCiOperationsIT {
     private static final String ACCOUNT = "ci-bot";
     private static final String CHECK = "ci/windows";

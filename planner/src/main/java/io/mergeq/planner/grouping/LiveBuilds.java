@@ -142,6 +142,7 @@ final class LiveBuilds {
             }
         }
         build.hazard = model.getMemberHazard(build.hazard, build.members.size());
+        build.minHazard = Math.min(build.minHazard, build.hazard);
         // Only the current groups are known to have no cycle, and the passes of former ones may wait for each other
         // forever.
         double coverage = build.hasPassed() && !build.isOfCurrentGroup() ? 0 : build.probability;
@@ -191,11 +192,10 @@ final class LiveBuilds {
         double remainingShare = Math.max(MIN_REMAINING_SHARE, build.getRemainingShare(model));
         boolean helpsLanding = build.probability * price.getAlternativeFactor(build.probability, coverage)
                 > parameters.cancelShare * remainingShare * price.getRequiredProbability(weight);
+        // A probe that was stopped for a suspect that it had from the start would be funded again at once.
         boolean helpsTesting = information * Math.exp(-build.hazard) > parameters.cancelInformation * remainingShare
                 || (build.isProbe
-                        && build.hazard
-                                < model.getMemberHazard(build.baseHazard, build.members.size())
-                                        + parameters.maxProbeHazardIncrease
+                        && build.hazard < build.minHazard + parameters.maxProbeHazardIncrease
                         && information > MIN_PROBE_INFORMATION);
         return !isDecided && (helpsLanding || helpsTesting);
     }

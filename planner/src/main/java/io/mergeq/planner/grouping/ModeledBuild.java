@@ -51,6 +51,9 @@ final class ModeledBuild {
     /** The same, with the failures that the known suspects would cause. */
     double hazard;
 
+    /** The lowest value of {@link #hazard} since the build was funded. */
+    double minHazard = Double.POSITIVE_INFINITY;
+
     /** The probability that a pass lands the members. */
     double probability;
 
