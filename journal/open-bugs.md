@@ -47,6 +47,7 @@ Some fixes leave rarer cases, which their accounts describe:
 - [Storage](bugs/ops-K20-empty-majority.md): a majority of old disks, or of empty ones whose configuration directories are read-only, goes undetected without a repository, or if only the last minute's requests are lost.
   A single coordinator can [replay a rare landing](bugs/k21-diverged-replica-serves.md) of release 0.3 differently.
 - One check on a failing worker can [mark the mainline broken](bugs/one-check-declares-a-breakage.md).
+- The [audit](audit.md) can report a slow drain in `five-coordinators` with git, and an early `queue_full` in `limits`.
 - Controls: a late push can land inside a [freeze](freeze-windows.md), and a [revert](revert-command.md) can miss its urgency. A waiting pull request's status can [outlive its label](bugs/pulls-waiting-status-outlives-label.md).
 
 ## Tests that are expected to fail

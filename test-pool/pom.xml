@@ -45,6 +45,8 @@
             <configuration>
               <executable>${java.home}/bin/java</executable>
               <environmentVariables>
+                <!-- In an ASCII locale, the JVM cannot create the tests' files with other characters in their names. -->
+                <LANG>C.UTF-8</LANG>
                 <MERGEQ_JAVA_OPTS>${test.nodeOptions}</MERGEQ_JAVA_OPTS>
               </environmentVariables>
               <arguments>

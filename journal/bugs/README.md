@@ -172,6 +172,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [A change with an unknown graph overtook another, which kept its targets](git-unknown-graph-overtakes-change.md)
 - [A change that gained an input at its landing lost its order](git-widened-change-loses-its-order.md)
 - [The fix of a broken mainline never left its probe](groups-fix-shares-its-probe.md)
+- [Queues with groups stalled in rare seeds](groups-stall-in-rare-seeds.md)
 - [An urgent suspect stopped a queue that formed groups](groups-urgent-suspect-stops-queue.md)
 - [Healthy workers were quarantined after an outage](healthy-workers-quarantined.md)
 - [The defective changes of a long backlog failed slowly](held-defects-drain-slowly.md)
@@ -285,7 +286,6 @@ Each account has the symptom, the cause, the fix and its test.
 - [Five details of the page were wrong](page-details.md)
 - [The page hid what controls do, and lost its position on a phone](page-navigation.md)
 - [The page refused every session from Gitea](page-refuses-code-host-session.md)
-- [A probe was funded and preempted in a loop](probe-preempted-at-once.md)
 - [`FaultScheduleIT` failed on an overloaded machine](protected-worker-suspected.md)
 - [An approval during a slow push hid a revert](pulls-approval-during-push-hides-revert.md)
 - [A branch was deleted with a commit that did not land](pulls-branch-deleted-with-new-commit.md)
@@ -370,7 +370,6 @@ Each account has the symptom, the cause, the fix and its test.
 - [A submodule whose server has no default branch counted as an outage](review-submodule-without-default-branch-stalls.md)
 - [A reference to an unknown issue blocked a pull request](review-unknown-issue-number-blocks-pull-request.md)
 - [Steady direct pushes kept a hold after a force-push from being retried](rewrite-hold-awaits-other-pushes.md)
-- [Three suspects shared one probe forever](shared-probe-repeats.md)
 - [Signing in needed the first coordinator](sign-in-needs-first-coordinator.md)
 - [A sign-out failed during an election](sign-out-fails-during-election.md)
 - [A deposed leader's abandonment hides a rollback of the git server](stale-abandonment-hides-rollback.md)

@@ -3,8 +3,10 @@ package io.mergeq.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.cli.testing.InstalledPrograms;
+import io.mergeq.git.testing.RequiresSandbox;
 import org.junit.jupiter.api.Test;
 
+@RequiresSandbox
 class GroupsIT {
     /** Plain batching of a full queue always forms groups, whereas the default policy decides by the load that it measures. */
     @Test

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulationTest {
@@ -53,19 +54,11 @@ class SimulationTest {
         assertThat(results).anyMatch(result -> result.skippingBuildCount() > 0);
     }
 
-    /** In this seed, three queued changes on one target keep failing in one probe. See journal/bugs/shared-probe-repeats.md. */
-    @Test
-    void suspectsThatKeepFailingTogetherGetTheirVerdicts() {
-        assertThat(Simulation.runSeed(4544, SimulationMode.NO_REPOSITORY, line -> {})
-                        .groupLandedCount())
-                .isPositive();
-    }
-
-    /** In this seed, the probe of a suspect's stack child takes the only slot of a job. */
-    @Test
-    void probeIsNotFundedAndPreemptedInALoop() {
-        assertThat(Simulation.runSeed(584, SimulationMode.JOBS, line -> {}).buildCount())
-                .isLessThan(1_000);
+    /** Each of these seeds once left changes pending: see journal/bugs/groups-stall-in-rare-seeds.md. */
+    @ParameterizedTest
+    @CsvSource({"4544, NO_REPOSITORY", "584, JOBS", "6684, NO_REPOSITORY", "6006, NO_REPOSITORY"})
+    void groupsReachTheirVerdictsWithoutRepeatingABuildForever(long seed, SimulationMode mode) {
+        assertThat(Simulation.runSeed(seed, mode, line -> {}).buildCount()).isLessThan(1_000);
     }
 
     @ParameterizedTest

@@ -38,8 +38,13 @@ final class BatchBisection {
     void recordFailure(Build group) {
         Set<ChangeId> awaitedChanges =
                 new HashSet<>(group.getSpec().assumesLanded().listIds(queue));
-        awaitedChanges.removeIf(id -> queue.findPendingChange(id) == null);
-        Failure failure = new Failure(group.getId(), GroupLedger.listPendingMembers(group), awaitedChanges);
+        List<PendingChange> members = GroupLedger.listPendingMembers(group);
+        // If a member moved just before the funding, the changes behind it may wait for it.
+        awaitedChanges.removeIf(id -> {
+            PendingChange change = queue.findPendingChange(id);
+            return change == null || members.stream().anyMatch(member -> member.getRank() < change.getRank());
+        });
+        Failure failure = new Failure(group.getId(), members, awaitedChanges);
         failure.members.forEach(member -> waitingMembers.add(member.getId()));
         if (!trySplit(failure)) {
             failures.add(failure);

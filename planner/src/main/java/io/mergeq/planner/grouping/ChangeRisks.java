@@ -136,6 +136,7 @@ final class ChangeRisks {
     static boolean isGroupable(ModeledChange change) {
         PendingChange pending = change.getPending();
         return change.attempt == null
+                && change.failureCount < MAX_FAILURE_COUNT
                 && change.frontFailureCount < MAX_FRONT_FAILURE_COUNT
                 && !isLosingBuilds(change)
                 && GroupRules.isGroupable(pending)
