@@ -609,7 +609,23 @@ No run landed an untested tree, lost a change or exceeded the budget.
 
 ### Runs
 
-Two clusters shared 11 cores, with seed 1 and `-XX:TieredStopAtLevel=1`, at a machine load of 35 to 105. S is simulated mode, and G is git mode.
+Two clusters shared 11 cores, with seed 1 and `-XX:TieredStopAtLevel=1`, at a machine load of 20 to 105. S is simulated mode, and G is git mode.
+All 36 pairs of scenario and mode ran, and 34 passed their latest run. Only the last row ran on the final code.
+
+| Commit | Passed | Failed |
+| --- | --- | --- |
+| `4a881b6a` | `upgrade-from-0.5` S and G; `pull-requests`, `crashes`, `required-jobs`, `incidents` and `queues-crashes` G | `restore` S; `restore` G, whose record passes the corrected checker; `queues-rollback` |
+| `7f3febeb` | `restore` and `suspects` S; `restore-with-jobs`, `shadow`, `partitions`, `incidents-with-jobs`, `queues-rollback`, `queues-skipped-targets`, `queues-partitions` and `queues-upgrade-restore` G | `urgency` G; `ci-jobs` and `ci-platforms` G (checker) |
+| `6b075ec7`, or shortly before | `incidents` and `urgency` S; `urgency`, `ci-jobs`, `ci-platforms` and `queues-crashes` G | `limits` G; `rotation` S (driver) |
+| `00c5ea0c` | `ci-jobs` and `link-faults` S; `membership` G | `limits` S |
+| `52e197ee` | `crashes`, `membership`, `partitions` and `five-coordinators` S; `limits` G | **`five-coordinators` G, `limits` S** |
+| `c30626c1` | `rotation` S; `upgrade-from-0.5` and `queues-upgrade-restore` G | |
+
+Two failures are open, and neither was repeated:
+
+- **`five-coordinators` G** drained a backlog of 305 changes in 195 s, against 180 s. No verdict was wrong. In that time the hook refused 124 pushes, and 14 changes failed for that. The simulated mode shared its 11 cores, and the effect of that is unknown.
+- **`limits` S** got one of 1,742 answers `queue_full` with 59 of 60 changes pending. The leader had reserved the last entry for another submission, and a landing entered the log 3 ms before that one.
+  The leader does not count verdicts that are still being committed. Making a refusal wait for them was not tried.
 
 ## Exact rules and limits in release 0.6
 
