@@ -610,7 +610,7 @@ No run landed an untested tree, lost a change or exceeded the budget.
 ### Runs
 
 Two clusters shared 11 cores, with seed 1 and `-XX:TieredStopAtLevel=1`, at a machine load of 20 to 105. S is simulated mode, and G is git mode.
-All 36 pairs of scenario and mode ran, and 34 passed their latest run. Only the last row ran on the final code.
+All 34 pairs of scenario and mode ran, and the latest records of 32 pass. Only the last row ran on the final code.
 
 | Commit | Passed | Failed |
 | --- | --- | --- |
