@@ -11,3 +11,5 @@ In 5 of about 12,400 seeds of `tools/simulate-faults`, changes were still pendin
 
 The third fix also affects ordinary runs. At 240 changes an hour on 80 slots, the median p99 of seeds 50201 to 50212 was 93.8 instead of 96.1 on `peak`, and 81.3 instead of 83.0 on `mixed`.
 A limit below eight would end the first two repetitions sooner, but was not measured.
+
+With all four fixes, seeds 1 to 10,000 pass, as do 1,000 with `--git` and 700 each with `--jobs` and `--queues`. Those seeds include the ones that showed the bugs.
