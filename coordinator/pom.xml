@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.mergeq</groupId>
     <artifactId>mergeq-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>mergeq-coordinator</artifactId>
   <description>Leader logic, leases, dispatch, history store and HTTP server</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.mergeq</groupId>
     <artifactId>mergeq-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>mergeq-test-pool</artifactId>
   <description>Runs the test classes of all modules from one pool. It is not part of the release archive</description>

@@ -74,7 +74,45 @@ public final class CommandVersions {
                             MainlineCommand.InvalidateBuilds.class,
                             MainlineCommand.RequeueChange.class,
                             MainlineCommand.RecordFence.class,
-                            AttributionCommand.RetryHeldChange.class));
+                            AttributionCommand.RetryHeldChange.class),
+            RulesVersion.V5,
+                    List.of(
+                            Command.InitializeGroupSize.class,
+                            Command.AddReceiver.class,
+                            Command.AdvanceReceiver.class,
+                            Command.RemoveReceiver.class,
+                            Command.RecordProblems.class,
+                            Command.FundGroup.class,
+                            Command.HoldChanges.class,
+                            Command.ReleaseChanges.class,
+                            Command.ReportFailures.class,
+                            Command.RecordCiBranches.class,
+                            Command.AdoptCiBranches.class,
+                            Command.ConfirmCiPush.class,
+                            Command.RecordCiStart.class,
+                            Command.FinishCiRun.class,
+                            Command.SetSessionLimits.class,
+                            Control.SetFreezeWindow.class,
+                            Control.RemoveFreezeWindow.class,
+                            Control.LiftFreeze.class,
+                            Control.ResolveRollback.class,
+                            Control.QuarantineTest.class,
+                            Control.EndTestQuarantine.class,
+                            Control.RequireConfirmation.class,
+                            Control.ConfirmChanges.class,
+                            Control.SetQueue.class,
+                            Control.RemoveQueue.class,
+                            MainlineCommand.VoidPasses.class,
+                            MainlineCommand.RebaseChange.class,
+                            MainlineCommand.SeparateChange.class,
+                            MainlineCommand.RequestFence.class,
+                            MainlineCommand.SetRollback.class,
+                            MainlineCommand.SetMissingCommits.class,
+                            MainlineCommand.RecordCiChecks.class,
+                            AttributionCommand.DecideFailure.class,
+                            AttributionCommand.RetainChecks.class,
+                            AttributionCommand.DecideOvertaking.class,
+                            AttributionCommand.ShortenReturns.class));
 
     private static final Map<Class<? extends Command>, Integer> VERSIONS_BY_TYPE = TYPES_BY_VERSION.entrySet().stream()
             .<Map.Entry<Class<? extends Command>, Integer>>flatMap(
@@ -101,6 +139,9 @@ public final class CommandVersions {
     }
 
     private static int getMinVersion(Command command) {
+        if (command instanceof Command.InQueue scoped) {
+            return Math.max(RulesVersion.V5, getMinVersion(scoped.command()));
+        }
         return command instanceof Command.ApplyControl request
                 ? getMinVersion(request.control())
                 : Math.max(

@@ -74,7 +74,7 @@ final class LegacyBuildRules extends BuildRules {
 
     @Override
     public boolean reusesPasses() {
-        return false;
+        return version >= RulesVersion.V5;
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.mergeq.core.state.LegacyFailureView;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueState;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The rules of earlier releases about checks and faults of the mainline. */
 final class LegacyEvidenceRules extends EvidenceRules {
@@ -36,7 +37,7 @@ final class LegacyEvidenceRules extends EvidenceRules {
 
     @Override
     public boolean reportsRecovery() {
-        return false;
+        return version >= RulesVersion.V5;
     }
 
     @Override
@@ -60,7 +61,7 @@ final class LegacyEvidenceRules extends EvidenceRules {
     }
 
     @Override
-    public LegacyFailureView findLegacyFailureView(QueueState state) {
-        return new LegacyVerdicts(state);
+    public @Nullable LegacyFailureView findLegacyFailureView(QueueState state) {
+        return version >= RulesVersion.V5 ? null : new LegacyVerdicts(state);
     }
 }

@@ -20,10 +20,13 @@ public final class RulesVersion {
     /** The rules of release 0.6. */
     public static final int V5 = 5;
 
+    /** The rules of release 0.7. */
+    public static final int V6 = 6;
+
     /** The earliest version under which this release proposes commands. It only replays the earlier ones. */
     public static final int MIN_WRITABLE = V4;
 
-    public static final int LATEST = V5;
+    public static final int LATEST = V6;
 
     private RulesVersion() {}
 }
