@@ -1,5 +1,6 @@
 package io.mergeq.testpool;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -8,21 +9,40 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Properties;
 
-/** The recorded duration of each test class, in seconds. */
+/** The recorded duration and CPU time of each test class, as {@code NAME=SECONDS CPU_SECONDS}. */
 final class ClassDurations {
-    private ClassDurations() {}
+    private static final int UNMEASURED_INTEGRATION_SLOT_COUNT = 3;
 
-    /** Sorts {@code classes} by their durations in {@code file}. A class without one may be long, and so comes first. */
-    static List<TestClass> sortLongestFirst(List<TestClass> classes, Path file) throws IOException {
-        Properties seconds = new Properties();
+    private final Properties entries = new Properties();
+
+    ClassDurations(Path file) throws IOException {
         try (Reader reader = Files.newBufferedReader(file)) {
-            seconds.load(reader);
+            entries.load(reader);
         }
+    }
+
+    /** A class without a recorded duration may be long, and so comes first. */
+    List<TestClass> sortLongestFirst(List<TestClass> classes) {
         return classes.stream()
-                .sorted(Comparator.comparingDouble((TestClass testClass) ->
-                                Double.parseDouble(seconds.getProperty(testClass.name(), "Infinity")))
+                .sorted(Comparator.comparingDouble(
+                                (TestClass testClass) -> parseSeconds(testClass).get(0))
                         .reversed())
                 .toList();
+    }
+
+    /**
+     * Returns the mean number of cores that {@code testClass} kept busy. An integration test gets more than that, because its
+     * processes start in bursts and have timeouts.
+     */
+    int getSlotCount(TestClass testClass) {
+        List<Double> seconds = parseSeconds(testClass);
+        if (seconds.size() == 1) {
+            return testClass.isIntegrationTest() ? UNMEASURED_INTEGRATION_SLOT_COUNT : 1;
+        }
+        double coreCount = seconds.get(1) / Math.max(1, seconds.get(0));
+        return testClass.isIntegrationTest()
+                ? Math.max(TestClass.MIN_SLOTS_PER_INTEGRATION_TEST, (int) Math.ceil(coreCount))
+                : Math.max(1, (int) Math.round(coreCount));
     }
 
     static void writeDurations(List<ClassResult> results, Path file) throws IOException {
@@ -30,8 +50,16 @@ final class ClassDurations {
                 file,
                 results.stream()
                         .map(result -> result.testClass().name() + "="
-                                + result.duration().toSeconds())
+                                + result.duration().toSeconds() + " "
+                                + result.cpuTime().toSeconds())
                         .sorted()
                         .toList());
+    }
+
+    private List<Double> parseSeconds(TestClass testClass) {
+        return Splitter.on(' ')
+                .splitToStream(entries.getProperty(testClass.name(), "Infinity"))
+                .map(Double::valueOf)
+                .toList();
     }
 }

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.List;
 
 /** The results of one JVM. A crash or a timeout is a failed result with the name of the class. */
-record ClassResult(TestClass testClass, Duration duration, List<TestResult> results) {
+record ClassResult(TestClass testClass, Duration duration, Duration cpuTime, List<TestResult> results) {
     List<TestResult> listFailures() {
         return results.stream()
                 .filter(result -> result.outcome() == TestOutcome.FAILED)

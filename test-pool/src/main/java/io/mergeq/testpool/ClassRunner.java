@@ -27,6 +27,7 @@ record ClassRunner(Path reportDirectory, List<String> jvmOptions, List<String> i
 
     private static final String FAILURES_HEADING = "Failures (";
     private static final int CONTEXT_LINE_COUNT = 40;
+    private static final long SAMPLE_INTERVAL_MS = 1000;
 
     ClassResult runClass(TestClass testClass, Map<String, String> variables) throws IOException, InterruptedException {
         Path directory = Files.createDirectories(getLogFile(testClass).getParent());
@@ -37,10 +38,14 @@ record ClassRunner(Path reportDirectory, List<String> jvmOptions, List<String> i
                 .redirectOutput(getLogFile(testClass).toFile());
         builder.environment().putAll(variables);
         Process process = builder.start();
+        CpuMeter meter = new CpuMeter(process.toHandle());
         boolean hasExited;
         try {
             process.getOutputStream().close();
-            hasExited = process.waitFor(timeout.toMillis(), TimeUnit.MILLISECONDS);
+            do {
+                meter.recordSample();
+                hasExited = process.waitFor(SAMPLE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+            } while (!hasExited && System.nanoTime() - startNanos < timeout.toNanos());
         } finally {
             if (process.isAlive()) {
                 List<ProcessHandle> descendants = process.descendants().toList();
@@ -61,6 +66,7 @@ record ClassRunner(Path reportDirectory, List<String> jvmOptions, List<String> i
         ClassResult result = new ClassResult(
                 testClass,
                 duration,
+                meter.getCpuTime(),
                 TestReportReader.readDirectory(directory, ReportLimits.DEFAULT).stream()
                         .flatMap(report -> report.results().stream())
                         .toList());
@@ -123,6 +129,6 @@ record ClassRunner(Path reportDirectory, List<String> jvmOptions, List<String> i
 
     private static ClassResult createFailure(TestClass testClass, Duration duration, String message) {
         return new ClassResult(
-                testClass, duration, List.of(new TestResult(testClass.name(), TestOutcome.FAILED, duration, message)));
+                testClass, duration, duration, List.of(new TestResult(testClass.name(), TestOutcome.FAILED, duration, message)));
     }
 }

@@ -4,7 +4,7 @@ import java.util.regex.Pattern;
 
 /** A top-level class of a module's test code. */
 record TestClass(TestModule module, String name) {
-    static final int SLOTS_PER_INTEGRATION_TEST = 2;
+    static final int MIN_SLOTS_PER_INTEGRATION_TEST = 2;
 
     // The default patterns of Surefire and Failsafe.
     private static final Pattern UNIT_TEST_NAME = Pattern.compile("(.*\\.)?(Test\\w*|\\w*(Test|Tests|TestCase))");
@@ -16,10 +16,5 @@ record TestClass(TestModule module, String name) {
 
     boolean isIntegrationTest() {
         return INTEGRATION_TEST_NAME.matcher(name).matches();
-    }
-
-    /** A slot is about one busy core. An integration test starts several processes. */
-    int getSlotCount() {
-        return isIntegrationTest() ? SLOTS_PER_INTEGRATION_TEST : 1;
     }
 }

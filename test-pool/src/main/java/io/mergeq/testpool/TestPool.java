@@ -1,10 +1,12 @@
 package io.mergeq.testpool;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.mergeq.testreports.TestOutcome;
 import io.mergeq.testreports.TestResult;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,9 @@ import java.util.concurrent.Semaphore;
 record TestPool(ClassRunner runner, int slotCount, PrintStream output) {
     private static final long BYTES_PER_SLOT = 2L << 30;
 
+    /** A cluster uses several times its mean number of cores while its JVMs start. */
+    private static final double INTEGRATION_STARTS_PER_SECOND = 0.4;
+
     /** Leaves a quarter of the cores free, for the tests that depend on timing. */
     static int computeSlotCount(int coreCount, long memoryBytes) {
         return (int) Math.max(1, Math.min(coreCount * 3 / 4, memoryBytes / BYTES_PER_SLOT));
@@ -32,7 +37,7 @@ record TestPool(ClassRunner runner, int slotCount, PrintStream output) {
             classes.addAll(module.listTestClasses());
         }
         output.printf("Running %d classes of %d modules in %d slots%n", classes.size(), modules.size(), slotCount);
-        List<ClassResult> results = runClasses(ClassDurations.sortLongestFirst(classes, durationFile));
+        List<ClassResult> results = runClasses(classes, new ClassDurations(durationFile));
         ClassDurations.writeDurations(results, newDurationFile);
 
         List<String> problems = new ArrayList<>();
@@ -57,16 +62,20 @@ record TestPool(ClassRunner runner, int slotCount, PrintStream output) {
         return problems.isEmpty();
     }
 
-    private List<ClassResult> runClasses(List<TestClass> classes) throws InterruptedException, ExecutionException {
+    private List<ClassResult> runClasses(List<TestClass> classes, ClassDurations durations) throws InterruptedException, ExecutionException {
         Semaphore freeSlots = new Semaphore(slotCount);
         Queue<Map<String, String>> freePortRanges =
-                PortRanges.createRanges(Math.max(1, slotCount / TestClass.SLOTS_PER_INTEGRATION_TEST));
+                PortRanges.createRanges(Math.max(1, slotCount / TestClass.MIN_SLOTS_PER_INTEGRATION_TEST));
+        RateLimiter integrationStarts = RateLimiter.create(INTEGRATION_STARTS_PER_SECOND, Duration.ofMillis(1));
         ExecutorService threads = Executors.newCachedThreadPool();
         try {
             List<Future<ClassResult>> futures = new ArrayList<>();
-            for (TestClass testClass : classes) {
-                int requiredCount = Math.min(slotCount, testClass.getSlotCount());
+            for (TestClass testClass : durations.sortLongestFirst(classes)) {
+                int requiredCount = Math.min(slotCount, durations.getSlotCount(testClass));
                 freeSlots.acquire(requiredCount);
+                if (testClass.isIntegrationTest()) {
+                    integrationStarts.acquire();
+                }
                 Map<String, String> portRange = testClass.isIntegrationTest() ? freePortRanges.remove() : Map.of();
                 futures.add(threads.submit(() -> {
                     try {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,7 +42,7 @@ class TestPoolTest {
                 .endsWith("\n3 passed, 0 failed, 1 skipped\n");
         assertThat(checkout.resolve("new.properties"))
                 .content()
-                .matches("sample.LongIT=\\d+\nsample.NewTest=\\d+\nsample.ShortTest=\\d+\n");
+                .matches("sample.LongIT=\\d+ \\d+\nsample.NewTest=\\d+ \\d+\nsample.ShortTest=\\d+ \\d+\n");
     }
 
     @ParameterizedTest
@@ -106,6 +107,41 @@ class TestPoolTest {
     @CsvSource({"1, 1, 1", "2, 24, 1", "32, 128, 24", "32, 16, 8"})
     void sizesThePoolByCoresAndMemory(int coreCount, long memoryGib, int expectedSlotCount) {
         assertThat(TestPool.computeSlotCount(coreCount, memoryGib << 30)).isEqualTo(expectedSlotCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ATest, 100 20, 1", "ATest, 100 120, 1", "ATest, 100 380, 4", "AnIT, 100 20, 2", "AnIT, 100 410, 5", "AnIT, 100, 3"})
+    void chargesAClassTheCoresThatItUsed(String name, String entry, int expectedSlotCount) throws IOException {
+        ClassDurations durations =
+                new ClassDurations(Files.writeString(checkout.resolve("old.properties"), name + "=" + entry));
+
+        assertThat(durations.getSlotCount(new TestClass(new TestModule(checkout), name)))
+                .isEqualTo(expectedSlotCount);
+    }
+
+    @Test
+    @Timeout(240)
+    void measuresAProcessThatOutlivesItsParent() throws Exception {
+        Process parent = new ProcessBuilder("bash", "-c", "while :; do :; done & echo $!; read -r").start();
+        ProcessHandle child = ProcessHandle.of(
+                        Long.parseLong(parent.inputReader(UTF_8).readLine()))
+                .orElseThrow();
+        try {
+            CpuMeter meter = new CpuMeter(parent.toHandle());
+            meter.recordSample();
+            parent.getOutputStream().close();
+            parent.waitFor();
+            Duration expectedTime = meter.getCpuTime().plusMillis(200);
+            while (child.info().totalCpuDuration().orElseThrow().compareTo(expectedTime) < 0) {
+                Thread.sleep(20);
+            }
+
+            meter.recordSample();
+
+            assertThat(meter.getCpuTime()).isGreaterThanOrEqualTo(expectedTime);
+        } finally {
+            child.destroyForcibly();
+        }
     }
 
     private boolean runPool(String durations, Duration timeout) throws Exception {
