@@ -46,18 +46,27 @@ public enum Policy {
                 .findFirst();
     }
 
+    /** Creates a planner that has the {@link ModelMemory#createDefault default memory} to itself. */
+    public Planner createPlanner(QueueView queue, List<ChangeOutcome> recentOutcomes) {
+        return createPlanner(queue, recentOutcomes, ModelMemory.createDefault());
+    }
+
     /**
      * Creates a planner for {@code queue}, which may already hold changes and builds.
      *
      * @param recentOutcomes up to {@link #RECENT_OUTCOME_COUNT} of the latest final changes, oldest first
      */
-    public Planner createPlanner(QueueView queue, List<ChangeOutcome> recentOutcomes) {
+    public Planner createPlanner(QueueView queue, List<ChangeOutcome> recentOutcomes, ModelMemory memory) {
         return switch (this) {
             case ADAPTIVE ->
-                new RegimePlanner(queue, recentOutcomes, PlannerParameters.DEFAULT, new GroupingParameters());
+                new RegimePlanner(queue, recentOutcomes, PlannerParameters.DEFAULT, new GroupingParameters(), memory);
             case GROUPS_IN_QUEUE ->
                 new RegimePlanner(
-                        queue, recentOutcomes, PlannerParameters.DEFAULT, GroupingParameters.createInQueueVariant());
+                        queue,
+                        recentOutcomes,
+                        PlannerParameters.DEFAULT,
+                        GroupingParameters.createInQueueVariant(),
+                        memory);
             case BEST_FIRST -> new BestFirstPlanner(queue);
             case BATCH -> new BatchPlanner(queue);
             case SINGLE_PATH -> new QueueOrderPlanner(queue, true);

@@ -117,14 +117,12 @@ public final class PlannedCluster {
     }
 
     public void submitChange(String queue, String id, String target, String parent, Priority priority) {
+        submitChange(queue, id, List.of(target), parent, priority);
+    }
+
+    public void submitChange(String queue, String id, List<String> targets, String parent, Priority priority) {
         ChangeSpec spec = new ChangeSpec(
-                new ChangeId(id),
-                "author",
-                "",
-                List.of(target),
-                10,
-                parent == null ? null : new ChangeId(parent),
-                priority);
+                new ChangeId(id), "author", "", targets, 10, parent == null ? null : new ChangeId(parent), priority);
         applyCommand(
                 queue,
                 new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "submitter", id)));

@@ -129,6 +129,9 @@ record ClassRunner(Path reportDirectory, List<String> jvmOptions, List<String> i
 
     private static ClassResult createFailure(TestClass testClass, Duration duration, String message) {
         return new ClassResult(
-                testClass, duration, duration, List.of(new TestResult(testClass.name(), TestOutcome.FAILED, duration, message)));
+                testClass,
+                duration,
+                duration,
+                List.of(new TestResult(testClass.name(), TestOutcome.FAILED, duration, message)));
     }
 }

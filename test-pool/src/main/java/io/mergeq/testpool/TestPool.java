@@ -62,7 +62,8 @@ record TestPool(ClassRunner runner, int slotCount, PrintStream output) {
         return problems.isEmpty();
     }
 
-    private List<ClassResult> runClasses(List<TestClass> classes, ClassDurations durations) throws InterruptedException, ExecutionException {
+    private List<ClassResult> runClasses(List<TestClass> classes, ClassDurations durations)
+            throws InterruptedException, ExecutionException {
         Semaphore freeSlots = new Semaphore(slotCount);
         Queue<Map<String, String>> freePortRanges =
                 PortRanges.createRanges(Math.max(1, slotCount / TestClass.MIN_SLOTS_PER_INTEGRATION_TEST));

@@ -110,7 +110,14 @@ class TestPoolTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"ATest, 100 20, 1", "ATest, 100 120, 1", "ATest, 100 380, 4", "AnIT, 100 20, 2", "AnIT, 100 410, 5", "AnIT, 100, 3"})
+    @CsvSource({
+        "ATest, 100 20, 1",
+        "ATest, 100 120, 1",
+        "ATest, 100 380, 4",
+        "AnIT, 100 20, 2",
+        "AnIT, 100 410, 5",
+        "AnIT, 100, 3"
+    })
     void chargesAClassTheCoresThatItUsed(String name, String entry, int expectedSlotCount) throws IOException {
         ClassDurations durations =
                 new ClassDurations(Files.writeString(checkout.resolve("old.properties"), name + "=" + entry));

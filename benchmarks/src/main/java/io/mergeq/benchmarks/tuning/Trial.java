@@ -1,6 +1,7 @@
 package io.mergeq.benchmarks.tuning;
 
 import io.mergeq.core.event.QueueEvent;
+import io.mergeq.planner.ModelMemory;
 import io.mergeq.planner.grouping.RegimePlanner;
 import io.mergeq.simulator.Simulator;
 import io.mergeq.simulator.metrics.Metrics;
@@ -26,7 +27,8 @@ record Trial(Metrics metrics, double tailMin) {
         List<Double> latenciesMin = new ArrayList<>();
         Metrics metrics = Simulator.runWorkload(
                 workload,
-                queue -> new RegimePlanner(queue, List.of(), parameters.plentiful(), parameters.grouping()),
+                queue -> new RegimePlanner(
+                        queue, List.of(), parameters.plentiful(), parameters.grouping(), ModelMemory.createDefault()),
                 transition -> {
                     for (QueueEvent event : transition.events()) {
                         if (event instanceof QueueEvent.ChangeResolved resolved

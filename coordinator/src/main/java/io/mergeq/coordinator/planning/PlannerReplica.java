@@ -10,6 +10,7 @@ import io.mergeq.core.model.ChangeOutcome;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.loop.EventLoop;
+import io.mergeq.planner.ModelMemory;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
 import io.mergeq.planner.cluster.ClusterPlanner;
@@ -83,6 +84,7 @@ public final class PlannerReplica {
     /** A defect in the planner of one queue discards only that planner. */
     private Planner createPlanner(Policy policy) {
         Map<QueueName, List<ChangeOutcome>> outcomesByQueue = queue.getRecentOutcomes(Policy.RECENT_OUTCOME_COUNT);
+        ModelMemory memory = new ModelMemory(Runtime.getRuntime().maxMemory());
         return new ClusterPlanner(queue.getView().getCluster(), view -> {
             List<ChangeOutcome> outcomes =
                     Objects.requireNonNullElse(outcomesByQueue.remove(view.getName()), List.of());
@@ -90,7 +92,7 @@ public final class PlannerReplica {
             return new RebuildingPlanner(() -> {
                 List<ChangeOutcome> recent =
                         unusedOutcomes.isEmpty() ? readRecentOutcomes(view) : unusedOutcomes.remove();
-                return ClusterPlanner.createQueuePlanner(view, policy.createPlanner(view, recent), recent);
+                return ClusterPlanner.createQueuePlanner(view, policy.createPlanner(view, recent, memory), recent);
             });
         });
     }

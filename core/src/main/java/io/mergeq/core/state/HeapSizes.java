@@ -19,10 +19,14 @@ public final class HeapSizes {
     /** What a coordinator's three copies of the graph and its planner need for one distinct target. */
     public static final int INDEXED_TARGET_BYTES = 640;
 
+    /** What the {@link OmissionIndex} of those three copies needs for one target of a change that has a probe. */
+    public static final int PROBED_TARGET_BYTES = 120;
+
+    public static final int REFERENCE_BYTES = 4;
+
     private static final int RECORD_BYTES = 256;
     private static final int FAILED_TEST_BYTES = 1_024;
     private static final int STRING_BYTES = 64;
-    private static final int REFERENCE_BYTES = 4;
 
     private HeapSizes() {}
 

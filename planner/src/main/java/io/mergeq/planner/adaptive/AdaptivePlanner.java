@@ -5,6 +5,7 @@ import io.mergeq.core.event.Transition;
 import io.mergeq.core.model.ChangeOutcome;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
+import io.mergeq.planner.ModelMemory;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.QueueEventDispatcher;
@@ -34,12 +35,17 @@ public final class AdaptivePlanner implements Planner {
     private boolean isSlotAwaited;
 
     public AdaptivePlanner(QueueView queue, List<ChangeOutcome> recentOutcomes, PlannerParameters parameters) {
-        this(queue, new QueuePriors(recentOutcomes), parameters);
+        this(
+                queue,
+                new QueuePriors(recentOutcomes),
+                parameters,
+                ModelMemory.createDefault().openAccount(queue.getName()));
     }
 
-    public AdaptivePlanner(QueueView queue, QueuePriors priors, PlannerParameters parameters) {
+    public AdaptivePlanner(
+            QueueView queue, QueuePriors priors, PlannerParameters parameters, ModelMemory.Account memory) {
         this.assessor = new FailureAssessor(queue);
-        this.tracker = new QueueTracker(queue, priors, assessor, parameters);
+        this.tracker = new QueueTracker(queue, priors, assessor, parameters, memory);
         this.dispatcher = new QueueEventDispatcher(tracker);
         this.roundTimeMs = queue.getTimeMs();
     }

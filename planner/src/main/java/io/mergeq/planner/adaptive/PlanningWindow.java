@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Chooses the changes that the planner models, so that its time and memory follow the budget, not the queue's length.
  *
  * <p>Changes enter in queue order. One waits while the window is full, while one of its targets has more modelled
- * changes than speculation can reach, or while one of its dependencies waits. So a backlog on one target delays no change on
- * another.
+ * changes than speculation can reach, while the model lacks the memory for it, or while one of its dependencies waits. So a backlog on
+ * one target delays no change on another.
  */
 final class PlanningWindow {
     private static final int CHANGES_PER_SLOT = 3;
@@ -31,9 +31,6 @@ final class PlanningWindow {
     private static final double DEPTH_PER_SLOT = 0.6;
     private static final int MIN_DEPTH_LIMIT = 64;
     private static final int MAX_DEPTH_LIMIT = 2_000;
-
-    /** Bounds {@link OutcomeModel#getSize}, which only changes with thousands of targets approach. */
-    private static final long MAX_MODEL_SIZE = 20_000_000;
 
     /** The waiting changes are examined again once one change has left the window for this many of them. */
     private static final int EXAMINATIONS_PER_DEPARTURE = 100;
@@ -96,7 +93,7 @@ final class PlanningWindow {
                                 MIN_CHANGE_LIMIT,
                                 CHANGES_PER_SLOT * (long) allowances.get().getBudget())
                 || queue.getLedger().getFreeSlotCount() > MAX_IDLE_SHARE * budget;
-        return !unexamined.isEmpty() && hasRoom && model.getSize() < MAX_MODEL_SIZE;
+        return !unexamined.isEmpty() && hasRoom;
     }
 
     /** Examines the next change, which requires {@link #canExamineChange}. Returns it if it enters the window. */
@@ -107,13 +104,22 @@ final class PlanningWindow {
         double depthLimit =
                 Bounds.clamp(DEPTH_PER_SLOT * queue.getLedger().getBudget(), MIN_DEPTH_LIMIT, MAX_DEPTH_LIMIT);
         if (hasWaitingDependency(spec)
-                || (graph.getHeads().size() >= depthLimit && model.getMaxDepth(spec) >= depthLimit)) {
+                || (graph.getHeads().size() >= depthLimit && model.getMaxDepth(spec) >= depthLimit)
+                || !hasMemoryFor(change)) {
             waiting.add(spec.id());
             waitingTargets.addAll(spec.targets());
             return null;
         }
 
         return change;
+    }
+
+    /** A change that precedes the whole window always enters it, so progress needs no memory. It has no partners, and costs little. */
+    boolean hasMemoryFor(PendingChange change) {
+        Head first = graph.findFirstHead();
+        return first == null
+                || (change.getRank() < first.rank && model.getMaxDepth(change.getSpec()) == 0)
+                || model.canAddChange(change.getSpec());
     }
 
     private boolean hasWaitingDependency(ChangeSpec spec) {

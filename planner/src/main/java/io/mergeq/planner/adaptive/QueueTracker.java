@@ -15,6 +15,7 @@ import io.mergeq.core.model.Verdict;
 import io.mergeq.core.state.Build;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
+import io.mergeq.planner.ModelMemory;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.QueueObserver;
 import io.mergeq.planner.SlotAllowance;
@@ -56,7 +57,12 @@ final class QueueTracker implements QueueObserver {
     private SlotAllowance allowance;
     private long examinedCount;
 
-    QueueTracker(QueueView queue, QueuePriors queuePriors, FailureAssessor assessor, PlannerParameters parameters) {
+    QueueTracker(
+            QueueView queue,
+            QueuePriors queuePriors,
+            FailureAssessor assessor,
+            PlannerParameters parameters,
+            ModelMemory.Account memory) {
         this.queue = queue;
         this.allowance = SlotAllowance.createExclusive(queue);
         this.queuePriors = queuePriors;
@@ -64,7 +70,7 @@ final class QueueTracker implements QueueObserver {
         DurationPrior durations = queuePriors.durations;
         this.cancellations = new CancellationPrior(durations);
         this.stalls = new StallHistory(queue);
-        this.model = new OutcomeModel(priors, parameters);
+        this.model = new OutcomeModel(priors, parameters, memory);
         this.results = new ResultObserver(model, graph, queuePriors, parameters);
         this.window = new PlanningWindow(queue, this::getAllowance, graph, model);
         DelayCostModel costs = new DelayCostModel(this::getAllowance, durations, queuePriors.latencies, parameters);
@@ -317,7 +323,8 @@ final class QueueTracker implements QueueObserver {
 
     /** Keeps the rule that all dependencies of a change in the window are in it too. */
     private void insertMovedChange(PendingChange change) {
-        if (change.allDependenciesMatch(dependency -> graph.findHead(dependency.getId()) != null)) {
+        if (change.allDependenciesMatch(dependency -> graph.findHead(dependency.getId()) != null)
+                && window.hasMemoryFor(change)) {
             Arrays.stream(graph.listDependents(addHead(change))).forEach(evaluator::updateHead);
         } else if (change.getDependents().stream().anyMatch(dependent -> graph.findHead(dependent.getId()) != null)) {
             discardHeadsBehind(change);

@@ -129,6 +129,10 @@ final class ChangeIntake {
             if (queue.findUndecidedChange(change.getId()) == null || change.getHoldReason() != HoldReason.UNVERIFIED) {
                 changes.remove();
             } else if (model.getMaxDepth(change.getSpec()) < MAX_TARGET_DEPTH) {
+                if (!model.canAddChange(change.getSpec())) {
+                    // Smaller changes behind it would otherwise keep taking the memory that it waits for.
+                    break;
+                }
                 model.getOrAddChange(change);
                 addedCount++;
                 changes.remove();
@@ -153,14 +157,33 @@ final class ChangeIntake {
     }
 
     /** Keeps a change in the queue if its hold would let a later one overtake it, such as one with a build from before the overload. */
-    private void removeOvertakenChanges(Set<PendingChange> heldChanges) {
+    static void removeOvertakenChanges(Set<PendingChange> heldChanges) {
         List<PendingChange> changes = heldChanges.stream()
                 .filter(change -> change.getHoldReason() == null)
                 .sorted(PendingChange.QUEUE_ORDER.reversed())
                 .toList();
+        // A change on all targets conflicts with every change behind it, so one pass from the tail serves all such
+        // changes.
+        int scannedCount = 0;
+        PendingChange lastAcceptedChange = null;
         for (PendingChange change : changes) {
-            if (change.getConflictQueues().stream()
-                    .anyMatch(targetQueue -> isFollowedByLaterChange(change, targetQueue, heldChanges))) {
+            boolean isOvertaken;
+            if (change.getSpec().affectsAllTargets()) {
+                List<PendingChange> followers =
+                        change.getConflictQueues().get(0).getChangesBehind(change);
+                for (; scannedCount < followers.size(); scannedCount++) {
+                    PendingChange next = followers.get(followers.size() - 1 - scannedCount);
+                    if (!heldChanges.contains(next)
+                            && (lastAcceptedChange == null || isAcceptedBefore(lastAcceptedChange, next))) {
+                        lastAcceptedChange = next;
+                    }
+                }
+                isOvertaken = lastAcceptedChange != null && isAcceptedBefore(change, lastAcceptedChange);
+            } else {
+                isOvertaken = change.getConflictQueues().stream()
+                        .anyMatch(targetQueue -> isFollowedByLaterChange(change, targetQueue, heldChanges));
+            }
+            if (isOvertaken) {
                 heldChanges.remove(change);
             }
         }
@@ -169,14 +192,14 @@ final class ChangeIntake {
     /** The changes behind {@code change} have been examined, so the nearest one decides. */
     private static boolean isFollowedByLaterChange(
             PendingChange change, TargetQueue targetQueue, Set<PendingChange> heldChanges) {
-        for (PendingChange next : targetQueue.getChangesBehind(change)) {
-            if (!heldChanges.contains(next) && PendingChange.ACCEPTANCE_ORDER.compare(change, next) < 0) {
-                return true;
-            } else if (!change.getSpec().affectsAllTargets()) {
-                return false;
-            }
-        }
-        return false;
+        List<PendingChange> followers = targetQueue.getChangesBehind(change);
+        return !followers.isEmpty()
+                && !heldChanges.contains(followers.get(0))
+                && isAcceptedBefore(change, followers.get(0));
+    }
+
+    private static boolean isAcceptedBefore(PendingChange first, PendingChange second) {
+        return PendingChange.ACCEPTANCE_ORDER.compare(first, second) < 0;
     }
 
     private boolean isBelowUnverifiedChange(PendingChange change) {

@@ -3,8 +3,10 @@ package io.mergeq.planner.grouping;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.Priority;
+import io.mergeq.core.state.HeapSizes;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
+import io.mergeq.planner.ModelMemory;
 import io.mergeq.planner.prior.FailurePriors;
 import io.mergeq.planner.prior.MovingAverage;
 import io.mergeq.planner.prior.TestPriors;
@@ -27,6 +29,11 @@ final class ChangeModel {
     private static final int MAX_PARTNERS_PER_TARGET = 400;
     private static final int MAX_HISTORY_SIZE = 4_000;
     private static final int MAX_PASS_COUNT = 256;
+
+    // The memory of a change, and what each of its neighbors and pairs adds to both changes.
+    private static final int CHANGE_BYTES = 1_024;
+    private static final int NEIGHBOR_BYTES = 12;
+    private static final int PAIR_BYTES = 44;
 
     /** In build durations. */
     private static final double FINAL_RETENTION = 4;
@@ -61,6 +68,7 @@ final class ChangeModel {
     GroupingParameters parameters;
 
     private final GroupingParameters baseParameters;
+    private final ModelMemory.Account memory;
 
     /** In order of entry, so a parent precedes its children. */
     private final Map<ChangeId, ModeledChange> changes = new LinkedHashMap<>();
@@ -75,7 +83,13 @@ final class ChangeModel {
     private long nextPruningAtMs;
     private long nextAdjustmentAtMs;
 
-    ChangeModel(QueueView queue, GroupingParameters parameters, FailurePriors priors, OverloadMonitor load) {
+    ChangeModel(
+            QueueView queue,
+            GroupingParameters parameters,
+            FailurePriors priors,
+            OverloadMonitor load,
+            ModelMemory.Account memory) {
+        this.memory = memory;
         this.load = load;
         this.queue = queue;
         this.parameters = parameters;
@@ -145,6 +159,22 @@ final class ChangeModel {
         return depth;
     }
 
+    /** Returns whether the memory suffices for {@code spec}. An empty model takes any change, so progress needs no memory. */
+    boolean canAddChange(ChangeSpec spec) {
+        long neighborCount = spec.affectsAllTargets() ? changes.size() : wildcard.undecidedCount;
+        long pairCount = MAX_PARTNERS_PER_TARGET;
+        for (String name : spec.targets()) {
+            ModeledTarget target = targets.get(name);
+            if (target != null) {
+                neighborCount += target.undecidedCount;
+                pairCount += Math.min(MAX_PARTNERS_PER_TARGET, target.history.size());
+            }
+        }
+        return changes.isEmpty()
+                || memory.canCharge(
+                        estimateBytes(spec, Math.min(changes.size(), neighborCount), Math.min(addedCount, pairCount)));
+    }
+
     /** Converts {@code buildDurations} to milliseconds. */
     long toMs(double buildDurations) {
         return Math.round(buildDurations * durations.getSingleMs());
@@ -180,6 +210,7 @@ final class ChangeModel {
     /** {@code mainlineIndex} is {@link Long#MAX_VALUE} unless the change has landed. */
     void removeChange(ModeledChange change, long mainlineIndex) {
         changes.remove(change.spec.id());
+        memory.releaseBytes(change.chargedBytes);
         change.mainlineIndex = mainlineIndex;
         change.markFinal(nowMs);
         for (ModeledTarget target : change.targets) {
@@ -240,6 +271,8 @@ final class ChangeModel {
             target.history.add(change);
             target.undecidedCount++;
         }
+        change.chargedBytes = estimateBytes(spec, change.neighbors.size(), change.pairs.size());
+        memory.chargeBytes(change.chargedBytes);
         change.initialPartnerCount = change.pairs.size();
         change.defectPrior = priors.getDefectProbability(spec);
         change.flakeHazard = rates.computeFlakeHazard(change);
@@ -247,6 +280,14 @@ final class ChangeModel {
         change.idleSinceMs = nowMs;
         rates.addChange();
         changes.put(spec.id(), change);
+    }
+
+    private static long estimateBytes(ChangeSpec spec, long neighborCount, long pairCount) {
+        long targetBytes = 2L * HeapSizes.REFERENCE_BYTES + (neighborCount == 0 ? 0 : HeapSizes.PROBED_TARGET_BYTES);
+        return CHANGE_BYTES
+                + targetBytes * spec.targets().size()
+                + NEIGHBOR_BYTES * neighborCount
+                + PAIR_BYTES * pairCount;
     }
 
     /** Adds the neighbors and the partners of {@code change} among {@code earlierChanges}, which share {@code target} with it. */

@@ -7,6 +7,7 @@ import io.mergeq.core.model.HoldReason;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.JobAdmission;
+import io.mergeq.planner.ModelMemory;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.SlotAllowance;
 import io.mergeq.planner.SlotDemand;
@@ -54,11 +55,16 @@ final class GroupPlanner implements Planner {
     private boolean hasOutdatedCandidates;
     private boolean hasYieldedToIntake;
 
-    GroupPlanner(QueueView queue, OverloadMonitor load, FailurePriors priors, GroupingParameters parameters) {
+    GroupPlanner(
+            QueueView queue,
+            OverloadMonitor load,
+            FailurePriors priors,
+            GroupingParameters parameters,
+            ModelMemory.Account memory) {
         this.queue = queue;
         this.load = load;
         this.allowance = SlotAllowance.createExclusive(queue);
-        this.model = new ChangeModel(queue, parameters, priors, load);
+        this.model = new ChangeModel(queue, parameters, priors, load, memory);
         this.assessor = new FailureAssessor(queue);
         this.inference = new FailureInference(model);
         this.builds = new LiveBuilds(model);

@@ -42,6 +42,10 @@ final class ModeledChange {
 
     int unclearedCount;
     int initialPartnerCount;
+
+    /** The memory that the model has been charged for the change. */
+    long chargedBytes;
+
     long rank;
     long mainlineIndex = Long.MAX_VALUE;
     long resolvedAtMs;

@@ -11,6 +11,7 @@ import io.mergeq.core.model.RulesVersion;
 import io.mergeq.core.state.GroupRules;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
+import io.mergeq.planner.ModelMemory;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.SlotAllowance;
@@ -35,6 +36,7 @@ public final class RegimePlanner implements Planner {
     private final QueuePriors priors;
     private final PlannerParameters parameters;
     private final GroupingParameters groupingParameters;
+    private final ModelMemory memory;
     private final OverloadMonitor load;
     private final GroupTrial trial;
 
@@ -50,7 +52,9 @@ public final class RegimePlanner implements Planner {
             QueueView queue,
             List<ChangeOutcome> recentOutcomes,
             PlannerParameters parameters,
-            GroupingParameters groupingParameters) {
+            GroupingParameters groupingParameters,
+            ModelMemory memory) {
+        this.memory = memory;
         this.queue = queue;
         this.priors = new QueuePriors(recentOutcomes);
         this.parameters = parameters;
@@ -203,8 +207,9 @@ public final class RegimePlanner implements Planner {
     }
 
     private Planner createPlanner(boolean formsGroups) {
+        ModelMemory.Account account = memory.openAccount(queue.getName());
         return formsGroups
-                ? new GroupPlanner(queue, load, priors.getFailures(), groupingParameters)
-                : new AdaptivePlanner(queue, priors, parameters);
+                ? new GroupPlanner(queue, load, priors.getFailures(), groupingParameters, account)
+                : new AdaptivePlanner(queue, priors, parameters, account);
     }
 }

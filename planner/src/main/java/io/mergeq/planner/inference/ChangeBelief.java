@@ -39,8 +39,8 @@ public final class ChangeBelief {
     /** The sum of {@link #getPairWeight} over the untested partners of all entries. */
     double untestedPairWeight;
 
-    /** The number of entries and partners with which the change was added, as a measure of its memory. */
-    int size;
+    /** The memory that the change and its entries have been charged. */
+    long chargedBytes;
 
     long mainlineIndex = Long.MAX_VALUE;
 

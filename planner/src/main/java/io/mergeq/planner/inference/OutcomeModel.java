@@ -6,6 +6,7 @@ import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.FailedTest;
 import io.mergeq.core.model.TestResults;
 import io.mergeq.core.state.PendingChange;
+import io.mergeq.planner.ModelMemory;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.prior.FailurePriors;
 import io.mergeq.planner.prior.MovingAverage;
@@ -57,13 +58,12 @@ public final class OutcomeModel {
 
     private final FailurePriors priors;
     private final PlannerParameters parameters;
-    private final TargetIndex targets = new TargetIndex();
+    private final TargetIndex targets;
     private final GroupSchedule groups;
 
     private final Deque<ChangeBelief> staleBeliefs = new ArrayDeque<>();
     private final MovingAverage meanPairFactor = new MovingAverage(1, 1, 1000);
     private long addedCount;
-    private long size;
 
     private long workCount;
 
@@ -74,7 +74,8 @@ public final class OutcomeModel {
      */
     public record Neighbor(ChangeBelief change, int sharedTargetCount, boolean isPredecessor) {}
 
-    public OutcomeModel(FailurePriors priors, PlannerParameters parameters) {
+    public OutcomeModel(FailurePriors priors, PlannerParameters parameters, ModelMemory.Account memory) {
+        this.targets = new TargetIndex(memory);
         this.priors = priors;
         this.parameters = parameters;
         this.groups = new GroupSchedule(priors, parameters, targets);
@@ -111,16 +112,14 @@ public final class OutcomeModel {
         belief.intermittentPrior =
                 parameters.intermittentPrior() + parameters.intermittentGain() * priors.getIntermittentProbability();
         belief.flakePrior = priors.getFlakeProbability(spec);
-        belief.entries.forEach(entry -> belief.size += 1 + entry.evidence.untestedPartners.length);
-        size += belief.size;
-        workCount += belief.size;
+        belief.entries.forEach(entry -> workCount += 1 + entry.evidence.untestedPartners.length);
         return belief;
     }
 
     /** Makes {@code change}, which was just added, as likely to be unsound as it was before its hold. */
     public void restoreEvidence(ChangeBelief change, RetainedEvidence evidence, long nowMs) {
         change.retainedEvidence = evidence;
-        TargetState named = evidence.target == null ? null : targets.getOrCreateTarget(evidence.target);
+        TargetState named = evidence.target == null ? null : targets.tryCreateTarget(evidence.target);
         List<TargetEntry> entries = change.entries.stream()
                 .filter(entry -> named == null || entry.target == named)
                 .toList();
@@ -171,9 +170,12 @@ public final class OutcomeModel {
         return targets.getMaxDepth(spec);
     }
 
-    /** Returns a measure of the model's memory: the number of entries and partners that its changes started with. */
-    public long getSize() {
-        return size;
+    /** Returns whether the memory suffices for {@link #addChange}. */
+    public boolean canAddChange(ChangeSpec spec) {
+        workCount += spec.affectsAllTargets()
+                ? targets.countTargets()
+                : spec.targets().size();
+        return targets.canAddChange(spec);
     }
 
     /** Returns the number of elementary steps taken so far. */
@@ -279,9 +281,11 @@ public final class OutcomeModel {
         // Of several failed targets, the one with the fewest changes has the fewest suspects.
         TargetState named = failedTargets.stream()
                 .filter(name -> head.spec.affectsTarget(name) && !name.equals(ChangeSpec.ALL_TARGETS))
-                .map(targets::getOrCreateTarget)
-                .min(Comparator.comparing((TargetState target) -> target.groups.isEmpty())
-                        .thenComparingInt(target -> target.entries.size()))
+                .min(Comparator.comparing(
+                        targets::getTargetOrTemplate,
+                        Comparator.comparing((TargetState target) -> target.groups.isEmpty())
+                                .thenComparingInt(target -> target.entries.size())))
+                .map(targets::tryCreateTarget)
                 .orElse(null);
         double flakeProbability = updateFlakeProbability(head, named, flakeFactor);
         FailureGroup group = named == null ? findLikeliestGroup(tree) : named.getOrCreateGroup("");
@@ -290,23 +294,27 @@ public final class OutcomeModel {
 
     /** Like {@link #observeFailure}, for one of possibly many tests that a build reports on a target of its head. */
     public void observeFailedTest(BuildTree tree, FailedTest test, double flakeFactor) {
-        TargetState target = targets.getOrCreateTarget(test.target());
-        if (target.groups.containsKey(test.name()) || tree.startedGroupCount++ < MAX_STARTED_GROUP_COUNT) {
+        if (!targets.getTargetOrTemplate(test.target()).groups.containsKey(test.name())
+                && tree.startedGroupCount++ >= MAX_STARTED_GROUP_COUNT) {
+            return;
+        }
+        TargetState target = targets.tryCreateTarget(test.target());
+        if (target != null) {
             addFailure(
                     tree, target.getOrCreateGroup(test.name()), updateFlakeProbability(tree.head, target, flakeFactor));
+        } else if (tree.startedGroupCount == 1) {
+            observeFailure(tree, List.of(), flakeFactor);
         }
-        targets.removeIfUnused(target);
     }
 
     /** Replaces the {@code flakeFactor} of an earlier {@link #observeFailedTest}, if that failure still counts. */
     public void updateFailedTest(BuildTree tree, FailedTest test, double flakeFactor) {
-        TargetState target = targets.getOrCreateTarget(test.target());
+        TargetState target = targets.getTargetOrTemplate(test.target());
         FailureGroup group = target.groups.get(test.name());
         if (group != null
                 && group.replaceFlakeProbability(tree, updateFlakeProbability(tree.head, target, flakeFactor))) {
             groups.observeEvidence(group);
         }
-        targets.removeIfUnused(target);
     }
 
     /** Reads the flake prior of {@code head} again, and returns the probability of a flake on {@code named}, or on any target. */
@@ -367,7 +375,6 @@ public final class OutcomeModel {
             groups.observeEvidence(group);
         }
         targets.removeChange(change);
-        size -= change.size;
         change.markRemoved();
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.mergeq.core.model.BuildKind;
 import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.ChangeId;
+import io.mergeq.planner.ModelMemory;
 import io.mergeq.planner.PlannedQueue;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.Policy;
@@ -31,7 +32,8 @@ class PathDistributionTest {
                 queue.getView(),
                 new QueuePriors(List.of()),
                 new FailureAssessor(queue.getView()),
-                PlannerParameters.DEFAULT);
+                PlannerParameters.DEFAULT,
+                ModelMemory.createDefault().openAccount(queue.getView().getName()));
         tracker.computeLandProbability(queue.getChange("head"));
         while (tracker.getEvaluator().evaluateNextHead()) {}
         Head head = tracker.getGraph().getHead(new ChangeId("head"));
