@@ -43,6 +43,7 @@ import java.util.Set;
 public final class QueueStateMachine {
     private final ClusterState cluster;
     private final SessionManager sessions;
+    private final PatternQueues patterns;
     private final Map<QueueName, QueueManagers> managersByQueue = new HashMap<>();
 
     /** The queues that the command being applied has affected. */
@@ -62,6 +63,7 @@ public final class QueueStateMachine {
     private QueueStateMachine(ClusterState cluster) {
         this.cluster = cluster;
         this.sessions = new SessionManager(cluster, this::affectQueue);
+        this.patterns = new PatternQueues(cluster, this::affectQueue);
     }
 
     /** Restores a cluster from {@code snapshot} and the {@code history} as it was at that snapshot. */
@@ -106,15 +108,17 @@ public final class QueueStateMachine {
         try {
             LegacyRules.downgradeCommand(command, cluster.getRulesVersion())
                     .accept(new CommandDispatcher(
-                            affectQueue(cluster.requireQueue(name).getName()), sessions, this::raiseRulesVersion));
+                            affectQueue(cluster.requireQueue(name).getName()),
+                            sessions,
+                            patterns,
+                            this::raiseRulesVersion));
         } catch (CommandRejectedException exception) {
             return new Transition(cluster.timeMs, List.of(), exception.toRejection());
         }
         Control control = cluster.eventBuffer.findControl();
         // The queues of a pattern have their own timers, so what time causes in the pattern is not passed on.
         if (control != null && !(Command.InQueue.removeAddress(command) instanceof Command.AdvanceTime)) {
-            new PatternQueues(cluster, this::affectQueue)
-                    .propagateControl(name, control, cluster.queues.size() > queueCount);
+            patterns.propagateControl(name, control, cluster.queues.size() > queueCount);
         }
         if (control instanceof Control.SetQueue) {
             // The settings of a pattern also reach its children.

@@ -63,6 +63,27 @@ class BranchSubmissionManagerTest {
         assertThat(submitBranch("b", 1, new ChangeId("a"), List.of())).isTrue();
     }
 
+    @Test
+    void aliasesAndIdsOfOneQueueAreUsedInAllOthers() {
+        QueueName tools = new QueueName("tools");
+        machine.applyCommand(0, new Control.SetQueue(tools, new QueueSettings("/tools", "", 1, 10, 1), "admin"));
+        machine.applyCommand(0, new Command.InQueue(tools, TestQueue.createSubmission("tool", null, "x")));
+        assertThat(recordAlias(QueueName.DEFAULT, "fix", "a")).isTrue();
+        assertThat(recordAlias(tools, "other", "tool")).isTrue();
+
+        assertThat(recordAlias(tools, "fix", "tool")).isFalse();
+        assertThat(recordAlias(tools, "a", "tool")).isFalse();
+        assertThat(submitBranch("other", machine.getView().getNextSequence())).isFalse();
+        assertThat(submitBranch("new", machine.getView().getNextSequence())).isTrue();
+    }
+
+    private boolean recordAlias(QueueName queue, String id, String change) {
+        Command alias = new Command.RecordAlias(new ChangeId(id), new ChangeId(change));
+        return machine.applyCommand(0, Command.InQueue.addressCommand(queue, alias))
+                        .rejection()
+                == null;
+    }
+
     private void moveMainline(String oldCommit, String commit) {
         var update = new MainlineUpdate(oldCommit, commit, false, List.of(), false, List.of(), List.of());
         machine.applyCommand(

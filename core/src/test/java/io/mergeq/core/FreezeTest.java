@@ -15,6 +15,7 @@ import io.mergeq.core.model.Freezes;
 import io.mergeq.core.model.LandingIntent;
 import io.mergeq.core.model.LandingPause;
 import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.MoveLimit;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.QueueSettings;
 import io.mergeq.core.model.RulesVersion;
@@ -32,7 +33,7 @@ class FreezeTest {
     private static final QueueSettings PATTERN_SETTINGS = new QueueSettings("", "release/*", 1, 10, 1);
     private static final Control RESUME = new Control.ResumeLanding("ada");
 
-    private final TestQueue queue = new TestQueue();
+    private TestQueue queue = new TestQueue();
 
     @Test
     void timedPauseEndsWithAnEventBeforeTheLanding() {
@@ -224,11 +225,73 @@ class FreezeTest {
         assertThat(child.getControls().pauses().allQueues()).isNotNull();
     }
 
+    @Test
+    void ownWindowAndPatternWindowOfOneNameBothApplyAndAreLiftedSeparately() {
+        queue.applyCommand(new Control.SetQueue(PATTERN, PATTERN_SETTINGS, "ada"));
+        QueueView child = addChild("release/1");
+        queue.applyCommand(new Command.InQueue(child.getName(), createWindow("night", 5, 6)));
+        queue.applyCommand(new Command.InQueue(PATTERN, createWindow("night", 0, 8)));
+        assertThat(child.getLandingPause().freezeWindow()).isEqualTo("release/night");
+
+        queue.applyCommand(new Command.InQueue(PATTERN, new Control.LiftFreeze(false, "ada")));
+        assertThat(child.getLandingPause()).isNull();
+        skipTo(5);
+        assertThat(child.getLandingPause().freezeWindow()).isEqualTo("night");
+
+        queue.applyCommand(new Command.InQueue(child.getName(), new Control.RemoveFreezeWindow("night", "ada")));
+        assertThat(child.getLandingPause()).isNull();
+    }
+
+    @Test
+    void upgradeAppliesAHiddenWindowOfThePattern() {
+        queue = TestQueue.createWithRules(RulesVersion.V5);
+        queue.applyCommand(new Control.SetQueue(PATTERN, PATTERN_SETTINGS, "ada"));
+        QueueView child = addChild("release/1");
+        queue.applyCommand(new Command.InQueue(child.getName(), createWindow("night", 5, 6)));
+        queue.applyCommand(new Command.InQueue(PATTERN, createWindow("night", 0, 8)));
+        assertThat(child.getLandingPause()).isNull();
+
+        queue.applyCommand(new Command.RaiseRulesVersion(RulesVersion.V6));
+
+        assertThat(child.getLandingPause()).isNotNull();
+    }
+
+    @Test
+    void updateOfZoneDataKeepsTheLifts() {
+        queue.applyCommand(new Control.SetQueue(PATTERN, PATTERN_SETTINGS, "ada"));
+        QueueView child = addChild("release/1");
+        Control.SetFreezeWindow set = createWindow("night", 0, 3);
+        queue.applyCommand(new Command.InQueue(PATTERN, set));
+        queue.applyCommand(new Command.InQueue(PATTERN, new Control.LiftFreeze(false, "ada")));
+
+        FreezeWindow updated = set.window().withZone(new ZoneOffsets("UTC", "2027a", 0, List.of()));
+        queue.applyCommand(
+                new Command.InQueue(PATTERN, new Control.SetFreezeWindow(updated, LandingPause.SCHEDULE_ACTOR)));
+
+        assertThat(List.of(child, addChild("release/2"))).allMatch(other -> other.getLandingPause() == null);
+    }
+
+    @Test
+    void restoredReplicaAlsoLeavesAnUrgentChangeBehindAtTheStartOfAFreeze() {
+        queue.applyCommand(createWindow("night", 1, 2));
+        queue.submitChange("first", "target");
+        for (String id : List.of("a", "b", "c", "d")) {
+            queue.submitChange(id, "target");
+            queue.applyCommand(new Control.SetChangeUrgent(new ChangeId(id), true, "ada"));
+            queue.advanceTime(MoveLimit.ROUND_DURATION_MS);
+        }
+
+        skipTo(1);
+        queue.cancelChange("a");
+
+        queue.replicas.assertSameState();
+    }
+
     private static Control createPause(String actor, int endHour) {
         return new Control.PauseLanding("release", actor, false, false, endHour * HOUR_MS);
     }
 
-    private static Control createWindow(String name, int startHour, int endHour) {
+    private static Control.SetFreezeWindow createWindow(String name, int startHour, int endHour) {
         WeeklySchedule daily =
                 new WeeklySchedule(List.of(1, 2, 3, 4, 5, 6, 7), startHour * 60, (endHour - startHour) * 60);
         return new Control.SetFreezeWindow(

@@ -37,10 +37,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RestoredQueue implements Closeable {
     /** The actor of the pause with which a restored queue starts. */
-    public static final String ACTOR = "restore";
+    public static final String ACTOR = LandingPause.RESTORE_ACTOR;
 
     /** Replaces {@link #ACTOR} in a queue that an operator had paused in the backup. */
-    private static final String BACKUP_PAUSE_ACTOR = "restore-of-pause";
+    private static final String BACKUP_PAUSE_ACTOR = LandingPause.BACKUP_ACTOR;
 
     private final ScratchDirectory directory;
     private final QueueStore store;

@@ -21,16 +21,17 @@ import io.mergeq.api.mapping.FreezeMapper;
 import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.auth.RepositoryRights.Level;
-import io.mergeq.coordinator.backup.RestoredQueue;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.coordinator.storage.Page;
+import io.mergeq.core.command.ApplyToAllQueues;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.legacy.CommandVersions;
 import io.mergeq.core.model.LandingPause;
 import io.mergeq.core.model.MainlineRollback;
 import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RulesVersion;
 import io.mergeq.core.state.QueueView;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -125,12 +126,7 @@ record ControlRoutes(QueueService service, QueueAccess access, QueueRoutes queue
                     Control control = parser.apply(call);
                     QueueTargets targets = openTargets(call, endpoint);
                     long version = readVersion(call, service, isSafeToDelay(control));
-                    Commands.commitCommands(
-                            service,
-                            addressControl(control, targets).entrySet().stream()
-                                    .map(entry -> Command.InQueue.addressCommand(
-                                            entry.getKey(), new Command.ApplyControl(entry.getValue(), version)))
-                                    .toList());
+                    Commands.commitCommands(service, createCommands(call, control, targets, version));
                     return queueRoutes.readSummary(call, targets.reported());
                 },
                 endpoint.hasQueueParameter()
@@ -138,10 +134,10 @@ record ControlRoutes(QueueService service, QueueAccess access, QueueRoutes queue
                         : new String[] {"control_version"});
     }
 
-    /** The queues that get a control's command, and those that its response summarizes. */
-    private record QueueTargets(List<QueueName> addressed, QueueSelection reported) {
+    /** The queues that get a control's command, those that its response summarizes, and for a pause or a resume their repositories. */
+    private record QueueTargets(List<QueueName> addressed, QueueSelection reported, List<String> repositories) {
         static QueueTargets forQueue(QueueName queue) {
-            return new QueueTargets(List.of(queue), new QueueSelection(queue.value(), List.of(queue)));
+            return new QueueTargets(List.of(queue), new QueueSelection(queue.value(), List.of(queue)), List.of());
         }
     }
 
@@ -171,16 +167,46 @@ record ControlRoutes(QueueService service, QueueAccess access, QueueRoutes queue
                                         || !nameSet.contains(queue.settings().parent()))
                                 .map(QueueAccess.Grant::getName)
                                 .toList(),
-                        selection);
+                        selection,
+                        queues.stream()
+                                .map(queue -> queue.settings().repository())
+                                .distinct()
+                                .toList());
             }
         };
     }
 
-    /** Returns the control for each queue of {@code targets}. That of all queues leaves the pauses of single queues in place. */
-    private Map<QueueName, Control> addressControl(Control control, QueueTargets targets) {
+    private List<Command> createCommands(ApiCall call, Control control, QueueTargets targets, long version) {
         if (!targets.reported().name().equals(QueueNames.ALL)) {
-            return Maps.toMap(targets.addressed(), queue -> control);
+            return createRequests(Maps.toMap(targets.addressed(), queue -> control), version);
+        } else if (targets.addressed().isEmpty()) {
+            return List.of();
         }
+        Command command = new ApplyToAllQueues(
+                widenControl(control, RulesVersion.LATEST),
+                version,
+                call.getRights().coversAllRepositories() ? List.of() : targets.repositories());
+        int rulesVersion = service.readState(QueueView::getRulesVersion).join();
+        return CommandVersions.findRejection(command, rulesVersion) == null
+                ? List.of(command)
+                : createRequests(addressEachQueue(control, targets), version);
+    }
+
+    private static List<Command> createRequests(Map<QueueName, Control> controls, long version) {
+        return controls.entrySet().stream()
+                .map(entry -> Command.InQueue.addressCommand(
+                        entry.getKey(), new Command.ApplyControl(entry.getValue(), version)))
+                .toList();
+    }
+
+    private static Control widenControl(Control control, int rulesVersion) {
+        return control instanceof Control.PauseLanding pause
+                ? CommandVersions.widenPause(pause, rulesVersion)
+                : new Control.ResumeLanding(control.actor(), /* allQueues= */ true);
+    }
+
+    /** Returns the equivalent of {@link ApplyToAllQueues} for a cluster whose rules lack that command. */
+    private Map<QueueName, Control> addressEachQueue(Control control, QueueTargets targets) {
         Set<QueueName> addressed = Set.copyOf(targets.addressed());
         return service.readState(view -> {
                     Map<QueueName, Control> controls = new LinkedHashMap<>();
@@ -188,11 +214,7 @@ record ControlRoutes(QueueService service, QueueAccess access, QueueRoutes queue
                         if (control instanceof Control.ResumeLanding && hasOwnPauseOfEpoch(queue)) {
                             controls.put(queue.getName(), control);
                         } else if (addressed.contains(queue.getName())) {
-                            controls.put(
-                                    queue.getName(),
-                                    control instanceof Control.PauseLanding pause
-                                            ? CommandVersions.widenPause(pause, queue.getRulesVersion())
-                                            : new Control.ResumeLanding(control.actor(), /* allQueues= */ true));
+                            controls.put(queue.getName(), widenControl(control, queue.getRulesVersion()));
                         }
                     });
                     return controls;
@@ -200,12 +222,9 @@ record ControlRoutes(QueueService service, QueueAccess access, QueueRoutes queue
                 .join();
     }
 
-    /** Returns whether a restore or a recovery, and no operator, began the own pause of {@code queue}. */
     private static boolean hasOwnPauseOfEpoch(QueueView queue) {
         LandingPause pause = queue.getControls().pauses().own();
-        return pause != null
-                && List.of(RestoredQueue.ACTOR, Control.RequireConfirmation.RECOVERY_ACTOR)
-                        .contains(pause.actor());
+        return pause != null && pause.isFromNewEpoch();
     }
 
     /** Returns the parameter {@code control_version}, or the current version for a request that may omit it. */

@@ -38,8 +38,8 @@ public sealed interface Command {
     /** The commands about the cause of failed builds, which {@link AttributionCommand} declares. */
     sealed interface FailureCommand extends Command permits AttributionCommand {}
 
-    /** The operators' controls, which {@link Control} declares. */
-    sealed interface OperatorCommand extends Command permits Control {}
+    /** The operators' controls, which {@link Control} declares, and their use on all queues. */
+    sealed interface OperatorCommand extends Command permits Control, ApplyToAllQueues {}
 
     /** Addresses {@code command} to {@code queue}. Any other command addresses the default queue. */
     record InQueue(QueueName queue, Command command) implements Command {

@@ -74,6 +74,8 @@ public interface CommandVisitor<X extends Exception> {
 
     void visit(Command.ApplyControl command) throws X;
 
+    void visit(ApplyToAllQueues command) throws X;
+
     void visit(Control command) throws X;
 
     void visit(MainlineCommand command) throws X;

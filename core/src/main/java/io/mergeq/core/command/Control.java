@@ -2,6 +2,7 @@ package io.mergeq.core.command;
 
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.FreezeWindow;
+import io.mergeq.core.model.LandingPause;
 import io.mergeq.core.model.MainlineRollback;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.QueueSetting;
@@ -262,7 +263,7 @@ public sealed interface Control extends Command.OperatorCommand {
 
     /** Holds every undecided change until it is confirmed, because the log has lost entries. */
     record RequireConfirmation(String actor) implements Control {
-        public static final String RECOVERY_ACTOR = "recover";
+        public static final String RECOVERY_ACTOR = LandingPause.RECOVERY_ACTOR;
 
         @Override
         public String getSettingName() {

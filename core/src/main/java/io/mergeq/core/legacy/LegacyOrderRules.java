@@ -91,4 +91,29 @@ final class LegacyOrderRules extends OrderRules {
     public boolean rejectsUndoneRequests() {
         return version >= RulesVersion.V4;
     }
+
+    @Override
+    public boolean comparesControlScopes() {
+        return version >= RulesVersion.V6;
+    }
+
+    @Override
+    public boolean pausesNewQueues() {
+        return version >= RulesVersion.V6;
+    }
+
+    @Override
+    public boolean separatesWindowNames() {
+        return version >= RulesVersion.V6;
+    }
+
+    @Override
+    public boolean keepsLiftsAtZoneUpdate() {
+        return version >= RulesVersion.V6;
+    }
+
+    @Override
+    public boolean sharesAliasesAcrossQueues() {
+        return version >= RulesVersion.V6;
+    }
 }

@@ -61,6 +61,9 @@ public final class LegacyRules {
             queue.verdicts.getOrder().initializePositions();
             queue.verdicts.getContainedChanges().upgradeContainers();
         }
+        if (isReached.test(RulesVersion.V6)) {
+            queue.upgradePauses();
+        }
     }
 
     /** Returns {@code command} without what the releases of rules {@code version} do not decode or interpret. */

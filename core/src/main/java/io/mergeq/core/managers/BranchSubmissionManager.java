@@ -84,7 +84,7 @@ public final class BranchSubmissionManager {
 
     public void recordAlias(Command.RecordAlias alias) throws CommandRejectedException {
         ChangeId recorded = findAlias(alias.id());
-        if (state.findSubmission(alias.id()) != null || (recorded != null && !recorded.equals(alias.change()))) {
+        if (isIdUsed(alias.id()) || (recorded != null && !recorded.equals(alias.change()))) {
             throw createReusedIdError(alias.id());
         } else if (state.findSubmission(alias.change()) == null) {
             throw new CommandRejectedException(
@@ -96,7 +96,13 @@ public final class BranchSubmissionManager {
     /** The history of a backup can have the alias of a change that its queue lacks. */
     private @Nullable ChangeId findAlias(ChangeId id) {
         ChangeId change = state.history.findAlias(id);
-        return change != null && state.findSubmission(change) != null ? change : null;
+        return change != null && isIdUsed(change) ? change : null;
+    }
+
+    private boolean isIdUsed(ChangeId id) {
+        return state.getRules().orderRules().sharesAliasesAcrossQueues()
+                ? state.cluster.isIdUsed(id)
+                : state.findSubmission(id) != null;
     }
 
     private static CommandRejectedException createReusedIdError(ChangeId id) {

@@ -1,5 +1,6 @@
 package io.mergeq.core.managers;
 
+import io.mergeq.core.command.ApplyToAllQueues;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.CommandRejectedException;
@@ -17,9 +18,12 @@ import java.util.function.UnaryOperator;
 public final class CommandDispatcher implements CommandVisitor<CommandRejectedException> {
     private final QueueManagers queue;
     private final SessionManager sessions;
+    private final PatternQueues patterns;
     private final IntConsumer rulesUpgrader;
 
-    public CommandDispatcher(QueueManagers queue, SessionManager sessions, IntConsumer rulesUpgrader) {
+    public CommandDispatcher(
+            QueueManagers queue, SessionManager sessions, PatternQueues patterns, IntConsumer rulesUpgrader) {
+        this.patterns = patterns;
         this.rulesUpgrader = rulesUpgrader;
         this.queue = queue;
         this.sessions = sessions;
@@ -219,8 +223,13 @@ public final class CommandDispatcher implements CommandVisitor<CommandRejectedEx
     }
 
     @Override
+    public void visit(ApplyToAllQueues request) throws CommandRejectedException {
+        new AllQueuesManager(patterns).applyRequest(request);
+    }
+
+    @Override
     public void visit(Control control) throws CommandRejectedException {
-        queue.controls.applyControl(control);
+        queue.controls.applyUnversionedControl(control);
     }
 
     private void updateNotifications(UnaryOperator<NotificationState> update) {

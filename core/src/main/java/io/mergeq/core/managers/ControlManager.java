@@ -7,14 +7,12 @@ import io.mergeq.core.builds.TestQuarantineManager;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.CommandRejectedException;
 import io.mergeq.core.command.Control;
-import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.model.Internal;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.state.ControlRequests;
 import io.mergeq.core.state.QueueState;
 import io.mergeq.core.verdicts.VerdictManager;
-import java.util.List;
 
 /** Applies operator controls. Each use emits an event that names its actor. */
 @Internal
@@ -43,24 +41,20 @@ public final class ControlManager implements Control.Visitor<CommandRejectedExce
         Control control = command.control();
         var request = new ControlRequests.Request(
                 control, command.observedVersion(), control.isClusterWide() ? QueueName.DEFAULT : state.getName());
-        List<ControlRequests.Request> laterRequests =
-                state.cluster.controls.getRequestsAfter(request.observedVersion());
-        int repetitionIndex = laterRequests.indexOf(request);
-        // An equal request may be another client's, so it is a repetition only while its setting still holds.
-        if (repetitionIndex >= 0 && !state.getRules().orderRules().rejectsUndoneRequests()) {
-            return;
-        }
-        for (ControlRequests.Request later : laterRequests.subList(repetitionIndex + 1, laterRequests.size())) {
-            if (later.hasSameSetting(request)) {
-                throw new CommandRejectedException(
-                        Rejection.Reason.STALE_CONTROL,
-                        control.getSettingName() + " was set by "
-                                + later.control().actor() + " after control_version " + request.observedVersion());
-            }
-        }
-        if (repetitionIndex < 0) {
+        if (!new ControlConflicts(state.cluster).checkRepetition(request)) {
             applyControl(control);
             state.cluster.controls = state.cluster.controls.withRequest(request);
+        }
+    }
+
+    /** Applies a control that no client has requested. A removal still makes the earlier requests for its queue stale. */
+    void applyUnversionedControl(Control control) throws CommandRejectedException {
+        applyControl(control);
+        if (control instanceof Control.RemoveQueue
+                && state.getRules().orderRules().comparesControlScopes()) {
+            ControlRequests requests = state.cluster.controls;
+            state.cluster.controls =
+                    requests.withRequest(new ControlRequests.Request(control, requests.version(), QueueName.DEFAULT));
         }
     }
 
@@ -87,7 +81,7 @@ public final class ControlManager implements Control.Visitor<CommandRejectedExce
 
     @Override
     public void visit(Control.SetFreezeWindow command) throws CommandRejectedException {
-        pauses.setWindow(command.window());
+        pauses.setWindow(command);
     }
 
     @Override

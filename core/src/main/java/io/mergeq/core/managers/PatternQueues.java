@@ -4,6 +4,7 @@ import io.mergeq.core.command.CommandRejectedException;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.model.Internal;
+import io.mergeq.core.model.LandingPause;
 import io.mergeq.core.model.LandingPauses;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.QueueSettings;
@@ -60,6 +61,12 @@ public record PatternQueues(ClusterState cluster, Function<QueueName, QueueManag
             QueueName parent = set.settings().parent();
             if (parent != null) {
                 inheritPauses(cluster.getQueue(parent), set);
+            } else if (cluster.rules.orderRules().pausesNewQueues()) {
+                LandingPause pause = AllQueuesManager.findInitialPause(cluster, set.queue());
+                managersByQueue
+                        .apply(set.queue())
+                        .pauses
+                        .replacePauses(LandingPauses.NONE.withAllQueues(pause), set.actor());
             }
         } else if (control instanceof Control.SetQueue set) {
             for (QueueState child : listChildren(cluster, set.queue())) {
@@ -101,7 +108,7 @@ public record PatternQueues(ClusterState cluster, Function<QueueName, QueueManag
         if (control instanceof Control.LiftFreeze) {
             pauses.inheritLifts(parent.controls.freezes().lifts());
         } else if (control instanceof Control.SetFreezeWindow set) {
-            pauses.endLift(set.window().name());
+            pauses.inheritWindow(set);
         }
         pauses.updateSchedule();
     }
@@ -112,11 +119,12 @@ public record PatternQueues(ClusterState cluster, Function<QueueName, QueueManag
         }
     }
 
-    private void applyControl(QueueName queue, Control control) {
+    /** Applies {@code control}, which the caller has validated. */
+    void applyControl(QueueName queue, Control control) {
         try {
             managersByQueue.apply(queue).controls.applyControl(control);
         } catch (CommandRejectedException e) {
-            throw new IllegalStateException("the parent's control was valid, but " + control + " is not", e);
+            throw new IllegalStateException("the validated control " + control + " was rejected", e);
         }
     }
 }

@@ -37,8 +37,13 @@ final class PauseManager {
 
     void pauseLanding(Control.PauseLanding command) throws CommandRejectedException {
         LandingPauses pauses = state.controls.pauses();
-        LandingPause pause = createPause(command);
-        LandingPause replaced = command.allQueues() ? pauses.allQueues() : pauses.own();
+        LandingPause pause = createPause(command, state.getTimeMs());
+        requireReplaceable(state, command.allQueues() ? pauses.allQueues() : pauses.own(), pause);
+        setPauses(command.allQueues() ? pauses.withAllQueues(pause) : pauses.withOwn(pause));
+    }
+
+    static void requireReplaceable(QueueState state, @Nullable LandingPause replaced, LandingPause pause)
+            throws CommandRejectedException {
         requireCondition(
                 pause.getEndMs() > state.getTimeMs(),
                 INVALID_ARGUMENT,
@@ -49,7 +54,6 @@ final class PauseManager {
                     "the end time would shorten the pause of queue " + state.getName() + " by " + replaced.actor()
                             + " (" + replaced.reason() + "); to replace that pause, first pause without an end time");
         }
-        setPauses(command.allQueues() ? pauses.withAllQueues(pause) : pauses.withOwn(pause));
     }
 
     /** A freeze stays in effect, because the end of an incident says nothing about it. */
@@ -58,7 +62,9 @@ final class PauseManager {
         setPauses(command.allQueues() ? pauses.withAllQueues(null) : LandingPauses.NONE.withFreeze(pauses.freeze()));
     }
 
-    void setWindow(FreezeWindow window) throws CommandRejectedException {
+    void setWindow(Control.SetFreezeWindow command) throws CommandRejectedException {
+        FreezeWindow window = command.window();
+        String inheritedName = state.getInheritedWindowName(window.name());
         List<FreezeWindow> others = listOtherWindows(window.name());
         requireCondition(
                 window.schedule().isValid(), INVALID_ARGUMENT, () -> "schedule is invalid: " + window.schedule());
@@ -71,7 +77,10 @@ final class PauseManager {
                 .withWindows(Stream.concat(others.stream(), Stream.of(window))
                         .sorted(Comparator.comparing(FreezeWindow::name))
                         .toList()));
-        endLift(window.name());
+        renameLift(inheritedName, state.getInheritedWindowName(window.name()));
+        if (endsLifts(command)) {
+            endLift(window.name());
+        }
     }
 
     void removeWindow(String name) throws CommandRejectedException {
@@ -83,8 +92,10 @@ final class PauseManager {
                         ? "freeze window " + name + " belongs to queue "
                                 + state.getSettings().parent()
                         : "queue " + state.getName() + " has no freeze window " + name);
+        String inheritedName = state.getInheritedWindowName(name);
         setFreezes(state.controls.freezes().withWindows(listOtherWindows(name)));
         endLift(name);
+        renameLift(inheritedName, name);
     }
 
     void liftFreeze(boolean onlyUrgent) throws CommandRejectedException {
@@ -94,7 +105,25 @@ final class PauseManager {
         setLifts(lifts);
     }
 
-    void endLift(String window) {
+    /** Follows {@code command}, which has taken effect in the queue's pattern. */
+    void inheritWindow(Control.SetFreezeWindow command) {
+        if (endsLifts(command)) {
+            endLift(state.getInheritedWindowName(command.window().name()));
+        }
+    }
+
+    private boolean endsLifts(Control.SetFreezeWindow command) {
+        return !command.actor().equals(LandingPause.SCHEDULE_ACTOR)
+                || !state.getRules().orderRules().keepsLiftsAtZoneUpdate();
+    }
+
+    private void renameLift(String oldName, String newName) {
+        setLifts(state.controls.freezes().lifts().stream()
+                .map(lift -> lift.window().equals(oldName) ? lift.withWindow(newName) : lift)
+                .toList());
+    }
+
+    private void endLift(String window) {
         setLifts(state.controls.freezes().lifts().stream()
                 .filter(lift -> !lift.window().equals(window))
                 .toList());
@@ -105,7 +134,9 @@ final class PauseManager {
         Freezes freezes = state.controls.freezes();
         setLifts(Stream.concat(
                         freezes.lifts().stream().filter(lift -> freezes.hasWindow(lift.window())),
-                        patternLifts.stream().filter(lift -> !freezes.hasWindow(lift.window())))
+                        patternLifts.stream()
+                                .map(lift -> lift.withWindow(state.getInheritedWindowName(lift.window())))
+                                .filter(lift -> !freezes.hasWindow(lift.window())))
                 .toList());
     }
 
@@ -119,7 +150,7 @@ final class PauseManager {
         if (control instanceof Control.FreezeControl) {
             updateSchedule();
         } else if (control instanceof Control.PauseLanding pause
-                ? !createPause(pause).equals(effective)
+                ? !createPause(pause, state.getTimeMs()).equals(effective)
                 : control instanceof Control.ResumeLanding && effective != null) {
             emitEffectivePause(control.actor());
         }
@@ -169,9 +200,9 @@ final class PauseManager {
                                 pause.reason(), pause.actor(), pause.allowUrgent(), false, pause.untilMs())));
     }
 
-    private LandingPause createPause(Control.PauseLanding command) {
+    static LandingPause createPause(Control.PauseLanding command, long timeMs) {
         return new LandingPause(
-                command.actor(), command.reason(), state.getTimeMs(), command.allowUrgent(), command.untilMs(), null);
+                command.actor(), command.reason(), timeMs, command.allowUrgent(), command.untilMs(), null);
     }
 
     private void setFreezes(Freezes freezes) {

@@ -8,6 +8,7 @@ import io.mergeq.core.model.BuildReport;
 import io.mergeq.core.model.BuildRequest;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.Internal;
+import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.Submission;
 import io.mergeq.core.state.Build;
 import io.mergeq.core.state.PendingChange;
@@ -55,6 +56,15 @@ public final class QueueManagers implements SubmissionView {
 
     public Attributor getAttributor() {
         return attributor;
+    }
+
+    /** Applies the pattern's windows that earlier rules hid, and makes a pause of all queues that of the cluster. */
+    public void upgradePauses() {
+        if (state.getName().equals(QueueName.DEFAULT)) {
+            state.cluster.allQueuesPause = state.controls.pauses().allQueues();
+        } else if (state.getSettings().parent() != null) {
+            pauses.updateSchedule();
+        }
     }
 
     /** Releases the slot of {@code run}, and evaluates its build if that has finished with it. */

@@ -36,6 +36,10 @@ public record FreezeWindow(String name, WeeklySchedule schedule, ZoneOffsets zon
         }
     }
 
+    public FreezeWindow withName(String newName) {
+        return new FreezeWindow(newName, schedule, zone, reason, allowUrgent);
+    }
+
     public FreezeWindow withZone(ZoneOffsets newZone) {
         return new FreezeWindow(name, schedule, newZone, reason, allowUrgent);
     }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The freeze windows of one queue, and the exceptions from them.
  *
- * @param windows those that were set on this queue, by name. It also has those of its pattern, unless one of these has the same name
+ * @param windows those that were set on this queue, by name. It also has those of its pattern
  * @param nextUpdateMs when {@link LandingPauses#freeze} can next change; null without a window
  */
 public record Freezes(
@@ -17,7 +17,11 @@ public record Freezes(
     public static final Freezes NONE = new Freezes(List.of(), List.of(), null);
 
     /** An exception from the occurrences of {@code window} that end by {@code untilMs}, for all changes or only for urgent ones. */
-    public record Lift(String window, long untilMs, boolean onlyUrgent) {}
+    public record Lift(String window, long untilMs, boolean onlyUrgent) {
+        public Lift withWindow(String name) {
+            return new Lift(name, untilMs, onlyUrgent);
+        }
+    }
 
     public Freezes {
         windows = List.copyOf(windows);

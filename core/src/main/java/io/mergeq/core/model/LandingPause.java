@@ -20,6 +20,15 @@ public record LandingPause(
     /** The actor of what a freeze window, or the end time of a pause, causes. */
     public static final String SCHEDULE_ACTOR = "(schedule)";
 
+    /** The actor of the pause with which a restored queue starts. */
+    public static final String RESTORE_ACTOR = "restore";
+
+    /** Replaces {@link #RESTORE_ACTOR} in a queue that an operator had paused in the backup. */
+    public static final String BACKUP_ACTOR = "restore-of-pause";
+
+    /** The actor of the pause that follows a recovery without a majority. */
+    public static final String RECOVERY_ACTOR = "recover";
+
     /** Among equally strict pauses, the one that ends last is first. */
     public static final Comparator<LandingPause> STRICTEST_FIRST = Comparator.comparing(LandingPause::allowUrgent)
             .thenComparing(LandingPause::getEndMs, Comparator.reverseOrder());
@@ -31,6 +40,15 @@ public record LandingPause(
     /** Returns {@link Long#MAX_VALUE} for a pause without an end time. */
     public long getEndMs() {
         return untilMs == null ? Long.MAX_VALUE : untilMs;
+    }
+
+    /** Returns whether a restore or a recovery, and no operator, began this pause. */
+    public boolean isFromNewEpoch() {
+        return actor.equals(RESTORE_ACTOR) || actor.equals(RECOVERY_ACTOR);
+    }
+
+    public boolean isFromBackup() {
+        return actor.equals(BACKUP_ACTOR);
     }
 
     public boolean hasTakenEffect(long timeMs) {

@@ -1,11 +1,13 @@
 package io.mergeq.core.snapshot;
 
+import io.mergeq.core.model.LandingPause;
 import io.mergeq.core.model.RemovedQueueLosses;
 import io.mergeq.core.model.SessionId;
 import io.mergeq.core.model.WorkerSession;
 import io.mergeq.core.state.ControlRequests;
 import io.mergeq.core.state.NotificationState;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable copy of the replicated state, without the {@link ChangeHistory}. {@code ClusterState} documents the fields.
@@ -17,6 +19,7 @@ public record ClusterSnapshot(
         boolean initialized,
         long epoch,
         ControlRequests controls,
+        @Nullable LandingPause allQueuesPause,
         long timeMs,
         long nextSequence,
         long nextBuildId,

@@ -23,6 +23,7 @@ public final class ClusterSnapshotConverter {
                 cluster.initialized,
                 cluster.epoch,
                 cluster.controls,
+                cluster.allQueuesPause,
                 cluster.timeMs,
                 cluster.nextSequence,
                 cluster.nextBuildId,
@@ -43,6 +44,7 @@ public final class ClusterSnapshotConverter {
         cluster.initialized = snapshot.initialized();
         cluster.epoch = snapshot.epoch();
         cluster.controls = snapshot.controls();
+        cluster.allQueuesPause = snapshot.allQueuesPause();
         cluster.notifications = snapshot.notifications();
         cluster.timeMs = snapshot.timeMs();
         // Releases up to 0.5 store the counter only with their one queue.

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * An immutable copy of one queue, without the {@link ChangeHistory}.
  *
  * @param settings null if they have never been set
+ * @param orderCurrent whether no move of an urgent change is due
  * @param changes the pending and held changes in queue order
  * @param orphanedBuilds the checks, and the cancelling builds whose heads are final
  * @param ci null for {@link CiLedger#INITIAL}
@@ -33,6 +34,7 @@ public record QueueSnapshot(
         QueueName name,
         @Nullable QueueSettings settings,
         ControlState controls,
+        boolean orderCurrent,
         long firstSequence,
         long nextSequence,
         long lastConclusiveResultAtMs,

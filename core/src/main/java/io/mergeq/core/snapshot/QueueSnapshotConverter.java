@@ -56,6 +56,7 @@ final class QueueSnapshotConverter {
                 state.getName(),
                 state.hasStoredSettings() ? state.getSettings() : null,
                 state.controls,
+                !state.graph.orderStale,
                 state.firstSequence,
                 state.nextSequence,
                 state.lastConclusiveResultAtMs,
@@ -93,6 +94,7 @@ final class QueueSnapshotConverter {
         for (QueueSnapshot.Change change : snapshot.changes()) {
             builds.addAll(restoreChange(change, state, accumulator).getBuilds());
         }
+        state.graph.orderStale = !snapshot.orderCurrent();
         state.attribution.restoreSnapshot(snapshot.attribution(), state);
         state.attribution.quarantines.keySet().forEach(name -> state.ledger.setWorkerQuarantined(name, true));
         state.ledger.setFundingPaused(state.attribution.isFundingPaused());

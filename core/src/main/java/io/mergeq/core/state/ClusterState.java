@@ -6,6 +6,7 @@ import io.mergeq.core.event.EventBuffer;
 import io.mergeq.core.model.ChangeHistory;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.Internal;
+import io.mergeq.core.model.LandingPause;
 import io.mergeq.core.model.LandingRange;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.RemovedQueueLosses;
@@ -43,6 +44,10 @@ public final class ClusterState implements ClusterView {
     final Map<ChangeId, QueueState> queuesByChange = new HashMap<>();
 
     public ControlRequests controls = ControlRequests.EMPTY;
+
+    /** The pause with which a new queue starts, unless it has expired. The resume of a single queue does not end it. */
+    public @Nullable LandingPause allQueuesPause;
+
     public NotificationState notifications = NotificationState.EMPTY;
     public boolean initialized;
     public long epoch;

@@ -40,7 +40,7 @@ public final class DependencyGraph {
     private final Map<Long, PendingChange> changesBySequence = new HashMap<>();
     private final Map<String, Set<PendingChange>> changesByAuthor = new HashMap<>();
 
-    /** Whether {@link MoveManager} must compare the order with the urgencies. It is derived state, which snapshots omit. */
+    /** Whether {@link MoveManager} must compare the order with the urgencies. */
     public boolean orderStale;
 
     public long estimateIndexBytes() {

@@ -80,4 +80,29 @@ public class OrderRules {
     public boolean rejectsUndoneRequests() {
         return true;
     }
+
+    /** Returns whether a control request is stale after one of a wider or narrower scope, a related setting, or the removal of its queue. */
+    public boolean comparesControlScopes() {
+        return true;
+    }
+
+    /** Returns whether a new queue without a pattern starts with the pause of all queues, or with that of a restore or recovery. */
+    public boolean pausesNewQueues() {
+        return true;
+    }
+
+    /** Returns whether a pattern's freeze window also covers a queue that has its own window of that name. */
+    public boolean separatesWindowNames() {
+        return true;
+    }
+
+    /** Returns whether the leader's update of a window's time zone data leaves the lifts of that window in effect. */
+    public boolean keepsLiftsAtZoneUpdate() {
+        return true;
+    }
+
+    /** Returns whether an alias is a used id in every queue, and no used id can become an alias. */
+    public boolean sharesAliasesAcrossQueues() {
+        return true;
+    }
 }

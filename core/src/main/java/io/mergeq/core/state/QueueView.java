@@ -102,15 +102,28 @@ public interface QueueView extends SequenceIndex {
         return new LandingSchedule(getControls().pauses(), getFreezeCalendar());
     }
 
-    /** Returns the queue's own freeze windows, and then those of its pattern that they do not replace. */
+    /** Returns the queue's own freeze windows, and then those of its pattern. */
     default FreezeCalendar getFreezeCalendar() {
         Freezes own = getControls().freezes();
         Stream<FreezeWindow> inherited = Stream.ofNullable(getSettings().parent())
                 .flatMap(name -> Stream.ofNullable(getCluster().findQueue(name)))
                 .flatMap(pattern -> pattern.getControls().freezes().windows().stream())
+                .map(window -> window.withName(getInheritedWindowName(window.name())))
                 .filter(window -> !own.hasWindow(window.name()));
         return new FreezeCalendar(
                 Stream.concat(own.windows().stream(), inherited).toList(), own.lifts());
+    }
+
+    /** Returns the name that the pattern's window {@code name} has in this queue: {@code PATTERN/name} if an own window has {@code name}. */
+    default String getInheritedWindowName(String name) {
+        QueueName parent = getSettings().parent();
+        String inheritedName = name;
+        if (parent != null && getCluster().getRules().orderRules().separatesWindowNames()) {
+            while (getControls().freezes().hasWindow(inheritedName)) {
+                inheritedName = parent + "/" + inheritedName;
+            }
+        }
+        return inheritedName;
     }
 
     /** Returns whether the queue has a pause that did not come from its pattern. */

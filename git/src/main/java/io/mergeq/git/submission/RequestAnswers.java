@@ -29,10 +29,16 @@ record RequestAnswers(SubmissionQueue queue, PendingBranches pending, BranchFetc
         if (answer instanceof SubmissionResult.Accepted accepted
                 && !accepted.id().equals(request.id())) {
             // The reconciler derives the next id of a pull request from its changes, so those ids stay free.
-            boolean isStored = request.pullRequest() != null
-                    || queue.executeCommand(new Command.RecordAlias(request.id(), accepted.id()))
-                            .isEmpty();
-            return isStored ? Optional.of(answer) : Optional.empty();
+            Optional<Rejection> rejection = request.pullRequest() != null
+                    ? Optional.empty()
+                    : queue.executeCommand(new Command.RecordAlias(request.id(), accepted.id()));
+            if (rejection.isEmpty()) {
+                return Optional.of(answer);
+            }
+            return rejection.get().reason() == Rejection.Reason.CONFLICTING_CONTENT
+                            && findSubmission(request.id()).isEmpty()
+                    ? Optional.of(rejectContent("id " + request.id() + " is in use in another queue"))
+                    : Optional.empty();
         }
         // A concurrent request with this id may have been accepted first, with another commit.
         String requestedCommit = request.expectedCommit() != null ? request.expectedCommit() : commit;
