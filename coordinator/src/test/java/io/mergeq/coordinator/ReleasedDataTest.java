@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +35,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  * with a snapshot and later entries, a backup of the same state, and that release's responses. The "killed" archives were left by
  * SIGKILL under load: in format 1 by release 0.2.0; in format 2 by release 0.3.0, during an outage and on a mainline that a
  * push had broken; and in format 3 by release 0.4.0, with stacks, moves and required jobs. Those in format 4, by release 0.5.0,
- * also have pending stacks, held changes, running builds and the git remote. Their budget is 0 and landing is paused, so that the
+ * also have pending stacks, held changes, running builds and the git remote. Those in format 5, by release 0.6.0, add groups, several queues,
+ * a removed queue, a freeze window and a quarantine. Their budget is 0 and landing is paused, so that the
  * state does not change at the start. The others are from an idle release 0.1.0.
  */
 class ReleasedDataTest {
@@ -67,7 +69,11 @@ class ReleasedDataTest {
         "format-4/killed-simulated, false",
         "format-4/killed-simulated, true",
         "format-4/killed-git, false",
-        "format-4/killed-git, true"
+        "format-4/killed-git, true",
+        "format-5/killed-simulated, false",
+        "format-5/killed-simulated, true",
+        "format-5/killed-git, false",
+        "format-5/killed-git, true"
     })
     void servesWhatTheReleaseServed(String mode, boolean restoresBackup) throws IOException {
         extractArchive(Path.of("src/test/resources/storage", mode + "-cluster.zip"));
@@ -101,12 +107,66 @@ class ReleasedDataTest {
                                 convertToJson(client.getChange(change.get("id").asText())), change))
                         .isEqualTo(change);
             }
+            if (expected.has("queues")) {
+                JsonNode queues = convertToJson(client.getQueues().listQueues()).get("queues");
+                assertThat(queues)
+                        .allMatch(queue -> queue.get("conditions").toString().contains("paused"));
+                // These depend on the time, the remote and the workers.
+                expected.get("queues")
+                        .forEach(queue -> ((ObjectNode) queue).remove(List.of("conditions", "slot_count")));
+                assertThat(ReleasedJson.removeAddedFields(queues, expected.get("queues")))
+                        .isEqualTo(expected.get("queues"));
+            }
         }
     }
 
     @Test
     void landsThePendingChangesOfRelease05() throws IOException {
-        extractArchive(Path.of("src/test/resources/storage/format-4/killed-git-cluster.zip"));
+        Git remote = landPendingChanges("format-4", "false", client -> {
+            client.getControls().resumeLanding();
+            for (String id : List.of("stack-3", "container", "passed", "earlier")) {
+                await().atMost(TIMEOUT).until(() -> client.getChange(id).state() == ChangeState.LANDED);
+            }
+            assertThat(client.getChange("contained").state()).isEqualTo(ChangeState.FAILED);
+            // It conflicts with a force-push, and fails once it has been held for 24 hours.
+            assertThat(client.getChange("rewritten").state()).isIn(ChangeState.PENDING, ChangeState.FAILED);
+        });
+        assertThat(listLandedIds(remote, "main"))
+                .containsOnlyOnce("tail", "stack-1", "stack-2", "stack-3", "container", "passed", "urgent", "earlier")
+                .containsSubsequence("stack-1", "stack-2", "stack-3")
+                .containsSubsequence("urgent", "earlier");
+        assertThat(remote.runCommand("ls-tree", "-r", "--name-only", "main")
+                        .output()
+                        .lines())
+                .contains("a/slow1", "c/contained", "c/slow2", "d/passed", "e/slow3", "e/urgent")
+                .doesNotContain("a/temporary", "h/secret");
+        assertThat(remote.runCommand("show", "main:b/stack").output()).isEqualTo("3\n");
+    }
+
+    @Test
+    void landsThePendingChangesOfRelease06InEachQueue() throws IOException {
+        Git remote = landPendingChanges("format-5", "true", client -> {
+            client.forQueue("*").getControls().resumeLanding();
+            // That leaves the pause which this queue had before.
+            client.forQueue("tools").getControls().resumeLanding();
+            for (String id : List.of("slow", "behind", "stack-2", "low", "urgent", "tools-2", "backport")) {
+                await().atMost(TIMEOUT).until(() -> client.getChange(id).state() == ChangeState.LANDED);
+            }
+        });
+        assertThat(listLandedIds(remote, "main"))
+                .containsOnlyOnce(
+                        "first", "revert-first", "second", "slow", "behind", "urgent", "stack-1", "stack-2", "low")
+                .containsSubsequence("slow", "behind")
+                .containsSubsequence("urgent", "stack-1", "stack-2")
+                .doesNotContain("bad", "cancelled");
+        assertThat(listLandedIds(remote, "tools")).containsExactly("tools-1", "tools-2");
+        assertThat(listLandedIds(remote, "release/1")).containsExactly("backport");
+    }
+
+    /** Runs {@code action} while a coordinator on the git archive of {@code format} has a worker and a budget. Returns the remote. */
+    private Git landPendingChanges(String format, String buildCommand, Consumer<QueueClient> action)
+            throws IOException {
+        extractArchive(Path.of("src/test/resources/storage", format, "killed-git-cluster.zip"));
         new Git(directory).runCommand("clone", "--quiet", "--mirror", "remote.bundle", REMOTE_NAME);
         Git remote = new Git(directory.resolve(REMOTE_NAME));
         remote.runCommand("symbolic-ref", "HEAD", "refs/heads/main");
@@ -117,7 +177,7 @@ class ReleasedDataTest {
                         config.repository().orElseThrow(),
                         new BuildConfig(
                                 directory.resolve(REMOTE_NAME).toString(),
-                                "false",
+                                buildCommand,
                                 TIMEOUT,
                                 SandboxConfig.of(SandboxConfig.Type.NONE)))
                 .createWorkerConfig("new-worker", 4, directory.resolve("worker"))
@@ -128,27 +188,17 @@ class ReleasedDataTest {
                 WorkerNode unusedWorker = WorkerNode.start(WorkerConfig.load(workerFile))) {
             QueueClient client = new QueueClient(cluster.createClientConfig(), TIMEOUT);
             client.getControls().setBudget(100);
-            client.getControls().resumeLanding();
-
-            for (String id : List.of("stack-3", "container", "passed", "earlier")) {
-                await().atMost(TIMEOUT).until(() -> client.getChange(id).state() == ChangeState.LANDED);
-            }
-            assertThat(client.getChange("contained").state()).isEqualTo(ChangeState.FAILED);
-            // It conflicts with a force-push, and fails once it has been held for 24 hours.
-            assertThat(client.getChange("rewritten").state()).isIn(ChangeState.PENDING, ChangeState.FAILED);
+            action.accept(client);
         }
-        assertThat(remote.runCommand("log", "--reverse", "--format=%(trailers:key=Mergeq-Change-Id,valueonly)", "main")
-                        .output()
-                        .lines())
-                .containsOnlyOnce("tail", "stack-1", "stack-2", "stack-3", "container", "passed", "urgent", "earlier")
-                .containsSubsequence("stack-1", "stack-2", "stack-3")
-                .containsSubsequence("urgent", "earlier");
-        assertThat(remote.runCommand("ls-tree", "-r", "--name-only", "main")
-                        .output()
-                        .lines())
-                .contains("a/slow1", "c/contained", "c/slow2", "d/passed", "e/slow3", "e/urgent")
-                .doesNotContain("a/temporary", "h/secret");
-        assertThat(remote.runCommand("show", "main:b/stack").output()).isEqualTo("3\n");
+        return remote;
+    }
+
+    private static List<String> listLandedIds(Git remote, String branch) throws IOException {
+        return remote.runCommand("log", "--reverse", "--format=%(trailers:key=Mergeq-Change-Id,valueonly)", branch)
+                .output()
+                .lines()
+                .filter(line -> !line.isEmpty())
+                .toList();
     }
 
     /**
