@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import javax.inject.Inject;
 import javax.inject.Named;
 import javax.inject.Singleton;
@@ -56,13 +55,13 @@ import org.eclipse.sisu.Priority;
 public final class MavenResultListener extends AbstractMavenLifecycleParticipant {
     private static final Path DIRECTORY = Paths.get(System.getenv("MERGEQ_MAVEN_DIRECTORY"));
 
-    /** Some plugins later replace a project's POM with one in another directory. */
-    private static final Map<String, String> DIRECTORIES_BY_PROJECT = new ConcurrentHashMap<>();
+    /** The key of a project's original directory. Some plugins later replace its POM with one in another directory. */
+    private static final String DIRECTORY_KEY = "mergeq.directory";
 
     @Override
     public void afterProjectsRead(MavenSession session) {
         for (MavenProject project : session.getProjects()) {
-            DIRECTORIES_BY_PROJECT.put(getKey(project), project.getBasedir().getPath());
+            project.setContextValue(DIRECTORY_KEY, project.getBasedir());
         }
     }
 
@@ -74,12 +73,9 @@ public final class MavenResultListener extends AbstractMavenLifecycleParticipant
         }
     }
 
-    private static String getKey(MavenProject project) {
-        return project.getGroupId() + ":" + project.getArtifactId();
-    }
-
     private static String getDirectory(MavenProject project) {
-        return DIRECTORIES_BY_PROJECT.getOrDefault(getKey(project), String.valueOf(project.getBasedir()));
+        Object directory = project.getContextValue(DIRECTORY_KEY);
+        return String.valueOf(directory == null ? project.getBasedir() : directory);
     }
 
     private static synchronized void writeEvent(String type, MavenProject project, String... fields) {

@@ -9,7 +9,7 @@ import re
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 from xml.etree import ElementTree
@@ -43,6 +43,9 @@ ANY_ID = "${any}"
 # With these, JaCoCo reads the coverage of other modules' tests.
 COMBINED_COVERAGE_GOALS = {"report-aggregate", "merge"}
 CORE_EXTENSIONS_FILE = Path(".mvn/extensions.xml")
+# With this option, a build skips the tests of the modules that it needs only as dependencies, and so has fewer flakes and ends sooner.
+# It is off because a module may need the output of those tests. See journal/bugs/maven-test-output-in-jar.md.
+SKIP_OPTION = "--skip-dependency-tests"
 
 
 @dataclass
@@ -122,22 +125,42 @@ def can_be_equal(first_id: str, second_id: str) -> bool:
 
 
 @functools.cache
+def list_listed_poms(name: str) -> set[str]:
+    """Returns the existing modules that any profile of the POM `name` lists. A name with a property can denote any POM."""
+    project = read_pom(Path(name))
+    names: set[str] = set()
+    for scope in [project, *project.iterfind("{*}profiles/{*}profile")]:
+        for element in [*scope.iterfind("{*}modules/{*}module"), *scope.iterfind("{*}subprojects/{*}subproject")]:
+            path = resolve_pom(Path(name), get_text(element))
+            if PROPERTY.search(str(path)):
+                names.update(str(other) for other in Path().rglob("pom.xml") if not {"src", "target"} & set(other.parts))
+            elif path.is_file():
+                names.add(str(path))
+            elif is_in_submodule(path):
+                sys.exit(f"module {path.parent} is in a git submodule, whose dependencies a target command cannot read")
+    return names
+
+
+@functools.cache
 def list_pom_files() -> list[Path]:
-    """Returns the modules of all profiles that exist. A name with a property can denote any POM."""
+    return sorted(map(Path, find_reachable(["pom.xml"], list_listed_poms)))
 
-    def list_modules(name: str) -> Iterator[str]:
-        project = read_pom(Path(name))
-        for scope in [project, *project.iterfind("{*}profiles/{*}profile")]:
-            for element in [*scope.iterfind("{*}modules/{*}module"), *scope.iterfind("{*}subprojects/{*}subproject")]:
-                path = resolve_pom(Path(name), get_text(element))
-                if PROPERTY.search(str(path)):
-                    yield from (str(other) for other in Path().rglob("pom.xml") if not {"src", "target"} & set(other.parts))
-                elif path.is_file():
-                    yield str(path)
-                elif is_in_submodule(path):
-                    sys.exit(f"module {path.parent} is in a git submodule, whose dependencies a target command cannot read")
 
-    return sorted(map(Path, find_reachable(["pom.xml"], list_modules)))
+def list_aggregated_modules(name: str) -> set[str]:
+    """Returns the module `name` and those that it lists, transitively."""
+    pom_files = find_reachable(map(str, read_modules()[name].pom_files), list_listed_poms)
+    return {str(Path(path).parent) for path in pom_files}
+
+
+def selects_modules(name: str) -> bool:
+    """Returns whether a profile or a property decides which modules the module `name` lists."""
+    projects = map(read_pom, read_modules()[name].pom_files)
+    return any(
+        project.find(f"{{*}}profiles/{{*}}profile/{{*}}{tag}s") is not None
+        or any(PROPERTY.search(get_text(element)) for element in project.iterfind(f"{{*}}{tag}s/{{*}}{tag}"))
+        for project in projects
+        for tag in ("module", "subproject")
+    )
 
 
 def find_parent(pom_file: Path) -> Path | None:
@@ -263,12 +286,23 @@ def add_transitive_ids(arguments: list[str]) -> None:
             module.referenced_ids.add(ANY_ID)
 
 
+def remove_skip_option(arguments: list[str]) -> list[str]:
+    return [word for word in arguments if word != SKIP_OPTION]
+
+
 def read_targets(arguments: list[str]) -> list[Target]:
+    arguments = remove_skip_option(arguments)
     add_transitive_ids(arguments)
     if any(module.has_remote_parent for module in read_modules().values()):
         add_inherited_ids(arguments)
     directories = set(map(Path, read_modules()))
-    return [Target(name, list_own_paths(Path(name), directories), sorted(list_dependencies(name))) for name in sorted(read_modules())]
+    paths_by_module: dict[str, set[str]] = {name: set() for name in read_modules()}
+    for name in read_modules():
+        own_paths = list_own_paths(Path(name), directories)
+        # The files of an aggregator decide which of its modules are in the reactor. Those of the root affect all targets.
+        for other in list_aggregated_modules(name) - {"."}:
+            paths_by_module[other].update(own_paths)
+    return [Target(name, sorted(paths), sorted(list_dependencies(name))) for name, paths in sorted(paths_by_module.items())]
 
 
 def find_inputs() -> Inputs | None:
@@ -314,6 +348,11 @@ def list_untested_modules(names: list[str]) -> set[str]:
 
 
 def build_targets(names: list[str] | None, arguments: list[str]) -> int:
+    skips_tests = SKIP_OPTION in arguments
+    arguments = remove_skip_option(arguments)
+    # Only Maven knows the reactor that results from an edit of such a module, or of anything that it depends on.
+    if names is not None and any(map(selects_modules, names)):
+        names = None
     selection = []
     aggregators: set[str] = set()
     if names is not None and len(find_reachable(names, list_dependencies)) < len(read_modules()):
@@ -339,7 +378,7 @@ def build_targets(names: list[str] | None, arguments: list[str]) -> int:
 
     with tempfile.TemporaryDirectory() as directory:
         results = MavenResults(Path(directory), aggregators if selection else set())
-        untested_names = set() if names is None else list_untested_modules(names)
+        untested_names = list_untested_modules(names) if names is not None and skips_tests else set()
         extension_options = results.prepare_extension(get_maven_command(), arguments, untested_names, find_cache_version())
         command = [*get_maven_command(), "--fail-at-end", *extension_options, *selection, *arguments, "verify"]
         status, locations = run_tool(command, ".", scan_line, results.read_events)
@@ -348,6 +387,11 @@ def build_targets(names: list[str] | None, arguments: list[str]) -> int:
             results.add_failure(name)
         results.check_excused_modules()
         results.report_passes(tested_names)
+    # A build of the whole reactor with all tests is the ground truth, so it needs no account.
+    unaccounted_names = results.list_unaccounted_modules(tested_names) if selection or untested_names else set()
+    if unaccounted_names and not status and not results.failed_names:
+        print(f"Building all modules, because Maven did not report a complete build of: {', '.join(sorted(unaccounted_names))}", flush=True)
+        return build_targets(None, arguments)
     # An aggregator may use the output of a module that was not selected, and a module that of its own tests.
     if (selection and has_inactive_module) or (results.failed_names and results.failed_names <= results.incomplete_names):
         return build_targets(None, arguments)

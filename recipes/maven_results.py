@@ -57,6 +57,8 @@ class MavenResults:
         self.events = LineFollower(directory / "events")
         self.failed_names: set[str] = set()
         self.skipped_names: set[str] = set()
+        self.untested_names: set[str] = set()
+        self.has_extension = False
         self.built_names: set[str] = set()
         self.reports: dict[str, list[Path]] = defaultdict(list)
         self.surefire_reports: dict[str, list[Path]] = defaultdict(list)
@@ -78,6 +80,7 @@ class MavenResults:
             return []
         (self.directory / "events").touch()
         (self.directory / "untested").write_text("".join(f"{os.path.abspath(name)}\n" for name in untested_names), encoding="utf-8")
+        self.has_extension = True
         os.environ["MERGEQ_MAVEN_DIRECTORY"] = str(self.directory)
         return [f"-D{EXTENSION_PROPERTY}={self.directory / 'classes'}"]
 
@@ -93,11 +96,12 @@ class MavenResults:
                 self.add_reports(name, fields[0], list(map(Path, fields[1:])))
             elif event_type == "failed-tests":
                 reports = self.failsafe_reports if fields[0] == FAILSAFE_VERIFY_GOAL else self.surefire_reports
-                if has_only_quarantined_failures(reports[name]):
+                if has_only_quarantined_failures(name, reports[name]):
                     self.excused_names.add(name)
                 else:
                     self.add_failure(name, is_new_cause=True)
             elif event_type == "untested":
+                self.untested_names.add(name)
                 self.incomplete_names.add(name)
             elif event_type == "failure":
                 self.add_failure(name)
@@ -127,9 +131,13 @@ class MavenResults:
                 for name in sorted(self.excused_names):
                     self.add_failure(name)
 
+    def list_unaccounted_modules(self, names: set[str]) -> set[str]:
+        """Returns those of `names` for which the extension has seen neither a failure nor a build with all tests."""
+        return names - self.failed_names - (self.built_names - self.untested_names) if self.has_extension else set()
+
     def report_passes(self, tested_names: set[str]) -> None:
         passed_names = self.built_names - self.failed_names - self.skipped_names
         # An aggregator's plugin can check the modules below it.
         if self.aggregators <= passed_names:
-            for name in sorted(passed_names & tested_names):
+            for name in sorted(passed_names & tested_names - self.untested_names):
                 report_target(name, self.reports[name], has_passed=True)

@@ -14,10 +14,17 @@ from typing import Any
 
 import jest_results
 from graph_inputs import Inputs, list_listed_directories, list_named_files
-from junit_reports import has_only_quarantined_failures, needs_reports, report_target
+from junit_reports import (
+    has_only_quarantined_failures,
+    log_result_errors,
+    needs_reports,
+    read_quarantines,
+    report_target,
+)
 from recipe import (
     COLOR_CODE,
     Target,
+    ToolResult,
     find_owner,
     find_reachable,
     is_in_submodule,
@@ -169,26 +176,31 @@ def list_error_locations(workspace: str, line: str) -> list[str]:
     return [os.path.normpath(Path(workspace, location)) for location in locations if "node_modules" not in location]
 
 
-def run_tests(name: str, arguments: list[str], directory: Path) -> int:
+def run_test_script(name: str, arguments: list[str], directory: Path, jest_options: list[str]) -> ToolResult:
     """Runs the test script of the workspace `name`, which gets `directory` for its reports."""
-    scripts = read_manifest(name)["scripts"]
-    results_file = directory / "jest.json"
-    jest_options = jest_results.list_options(scripts["test"], results_file) if needs_reports() and "--" not in arguments else []
-    jest_output = jest_results.JestOutput()
+    variables = [f"MERGEQ_TEST_REPORTS_DIRECTORY={directory}", f"MERGEQ_JEST_RESULTS_FILE={directory / jest_results.RESULTS_FILE_NAME}"]
+    command = ["env", *variables, "npm", "run", "test", *arguments, *(["--", *jest_options] if jest_options else [])]
+    return run_tool(command, name, functools.partial(list_error_locations, name))
 
-    def scan_line(line: str) -> list[str]:
-        jest_output.scan_line(line)
-        return list_error_locations(name, line)
 
-    npm_run = ["env", f"MERGEQ_TEST_REPORTS_DIRECTORY={directory}", "npm", "run"]
-    status, locations = run_tool([*npm_run, "test", *arguments, *(["--", *jest_options] if jest_options else [])], name, scan_line)
-    if results_file.is_file():
-        report = directory / "jest-results.xml"
-        is_complete = jest_results.convert_results(results_file, report)
-        has_only_failed_tests = status == jest_results.FAILED_STATUS and is_complete and not jest_output.may_have_other_failure()
-        if has_only_failed_tests and has_only_quarantined_failures([report]):
-            # npm has omitted this script because of the failure.
-            status, locations = run_tool([*npm_run, "posttest", "--if-present", *arguments], name, scan_line)
+def run_tests(name: str, arguments: list[str], directory: Path) -> int:
+    """Returns the status of the test script, or 0 if it passes without the quarantined tests that have failed."""
+    jest_options = jest_results.list_options(read_manifest(name)["scripts"]["test"]) if needs_reports() and "--" not in arguments else []
+    status, locations = run_test_script(name, arguments, directory, jest_options)
+
+    def rerun_jest(options: list[str]) -> list[jest_results.JestTest] | None:
+        with tempfile.TemporaryDirectory() as rerun_directory:
+            has_passed = not run_test_script(name, arguments, Path(rerun_directory), [*jest_options, *options]).status
+            return jest_results.read_tests(Path(rerun_directory)) if has_passed else None
+
+    if jest_options and (directory / jest_results.RESULTS_FILE_NAME).exists():
+        with log_result_errors(f"Jest's results for {name}"):
+            tests = jest_results.read_tests(directory)
+            report = jest_results.write_report(tests, directory)
+            if status and has_only_quarantined_failures(name, [report]) and jest_results.passes_without_failed_tests(tests, rerun_jest):
+                status = 0
+    elif status and read_quarantines():
+        print(f"No quarantine applies to {name}, because its test script did not end with a complete run of Jest.", flush=True)
     report_error_locations(locations if status else [])
     return status
 

@@ -3,197 +3,119 @@
 from __future__ import annotations
 
 import itertools
-import json
 import os
 import re
-import subprocess
 import sys
 import tempfile
-from collections import defaultdict
 from pathlib import Path
-from typing import Any, NamedTuple
-from urllib.parse import unquote, urlsplit
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from junit_reports import (
-    has_only_quarantined_failures,
-    read_quarantined_tests,
-    report_target,
-)
-from print_targets import decode_name
-from recipe import (
-    COLOR_CODE,
-    LineFollower,
-    list_file_locations,
-    list_submodules,
-    report_error_locations,
-    run_tool,
-)
+from bazel_events import BazelRun
+from bazel_quarantine import may_be_excused, passes_without_failed_tests
+from junit_reports import log_result_errors, report_target
+from recipe import list_submodules, report_error_locations
 
-# Bazel matches the expression against the whole list, which it formats as [a, b].
-AUTOMATIC_RULES = r'//... except attr(tags, "(^\[|, )manual(, |\]$)", //...)'
-# These override the options that an rc file sets for interactive queries.
-QUERY_OPTIONS = "--output=label --noline_terminator_null --noconsistent_labels --noinfer_universe_scope --universe_scope="
-TEST_OPTIONS = (
-    "--keep_going --test_keep_going --notest_runner_fail_fast --test_output=errors --skip_incompatible_explicit_targets"
-    " --nobuild_event_json_file_path_conversion"
-)
+ALL_RULES = "//..."
+QUIET_OPTIONS = ("--ui_event_filters=-error,-info", "--noshow_progress")
 BUILD_FAILED_STATUS = 1
 TESTS_FAILED_STATUS = 3
 NO_TESTS_STATUS = 4
-# Bazel does not reveal a runner's exit status. With these lines, a runner has omitted tests, or failed for another cause than a test.
-OTHER_FAILURE = re.compile(
-    r"!+ (stopping after \d+ failures|Interrupted|_pytest\.outcomes\.Exit|xdist\.dsession\.Interrupted)|INTERNALERROR>"  # pytest
-    r"|FAIL Required test coverage|Fatal Python error"
-    r"|panic: |fatal error: "  # Go
-    r"|SUMMARY: \w+Sanitizer"
-)
-# Marks the report that Bazel writes for a runner without one. Its only test stands for the whole run.
-GENERATED_REPORT_TEXT = b"Generated test.log"
+# In a file of patterns, Bazel 7 misreads text that is not ASCII, drops the text after '#', and strips spaces.
+LITERAL_PATTERN = re.compile(r'[!"$-~]*')
 
 
-class Attempt(NamedTuple):
-    """One run of a test's shard."""
-
-    status: str
-    reports: list[Path]
-    logs: list[Path]
-
-
-def list_outputs(result: dict[str, Any], name: str) -> list[Path]:
-    uris = (urlsplit(output.get("uri", "")) for output in result.get("testActionOutput", []) if output["name"] == name)
-    return [Path(decode_name(unquote(uri.path))) for uri in uris if uri.scheme == "file"]
+def convert_to_wildcard(label: str) -> str:
+    """Returns a pattern for the package of `label`, or for a parent directory if a file of patterns cannot name that package."""
+    package = label.split(":", 1)[0]
+    if LITERAL_PATTERN.fullmatch(package):
+        return f"{package}:all"
+    return "/".join([*itertools.takewhile(LITERAL_PATTERN.fullmatch, package.split("/")), "..."])
 
 
-def has_other_failure(attempt: Attempt) -> bool:
-    """Returns whether the log of `attempt` shows a failure that its report lacks."""
-    if any(GENERATED_REPORT_TEXT in report.read_bytes() for report in attempt.reports if report.is_file()):
-        return False
-    for log in filter(Path.is_file, attempt.logs):
-        with log.open(encoding="utf-8", errors="replace") as file:
-            if line := next((line for line in file if OTHER_FAILURE.match(COLOR_CODE.sub("", line))), None):
-                print(f"The quarantine does not apply to {log}, because of: {line.strip()}", flush=True)
-                return True
-    return False
+def convert_to_pattern(label: str) -> str:
+    return label if LITERAL_PATTERN.fullmatch(label) else convert_to_wildcard(label)
 
 
-def is_quarantined(attempt: Attempt) -> bool:
-    """Returns whether quarantined tests are the only cause of the failed `attempt`."""
-    may_apply = attempt.status == "FAILED" and bool(read_quarantined_tests())
-    return may_apply and not has_other_failure(attempt) and has_only_quarantined_failures(attempt.reports)
+def expand_all_rules(arguments: list[str], directory: Path) -> BazelRun:
+    """Asks Bazel what `bazel test //...` builds with these options. Exits if a package does not load."""
+    expansion = BazelRun(directory)
+    # Bazel would log an error, because this command runs no test.
+    if expansion.run_command([*arguments, "--noanalyze", *QUIET_OPTIONS], [ALL_RULES]).status in (0, NO_TESTS_STATUS):
+        return expansion
+    expansion = BazelRun(directory)
+    status, locations = expansion.run_command([*arguments, "--noanalyze"], [ALL_RULES])
+    if status not in (0, NO_TESTS_STATUS):
+        report_error_locations(locations)
+        sys.exit(status)
+    return expansion
 
 
-class BazelResults:
-    """Follows the build events of one command. It reports a failure at once, and the passes at the end."""
-
-    def __init__(self, events_file: Path) -> None:
-        self.events = LineFollower(events_file)
-        self.built_labels: set[str] = set()
-        self.failed_labels: set[str] = set()
-        self.undecided_labels: set[str] = set()
-        self.has_quarantined_failure = False
-        # The last attempt, by label and then by shard and run.
-        self.attempts: dict[str, dict[str, Attempt]] = defaultdict(dict)
-
-    def read_events(self) -> None:
-        for event in map(json.loads, self.events.read_lines()):
-            ((kind, subject),) = event["id"].items()
-            if kind not in ("targetConfigured", "targetCompleted", "testResult", "testSummary"):
-                continue
-            label = decode_name(subject["label"].lstrip("@"))
-            if "aborted" in event:
-                if event["aborted"].get("reason") in ("LOADING_FAILURE", "ANALYSIS_FAILURE"):
-                    self.add_failure(label)
-                elif kind != "testResult":
-                    self.undecided_labels.add(label)
-            elif kind == "targetCompleted":
-                self.add_completion(label, event)
-            elif kind == "testResult":
-                self.add_attempt(label, subject, event["testResult"])
-            elif kind == "testSummary":
-                self.add_summary(label, event["testSummary"].get("overallStatus"))
-
-    def add_completion(self, label: str, event: dict[str, Any]) -> None:
-        if not event["completed"].get("success"):
-            self.add_failure(label)
-        elif "aspect" not in event["id"]["targetCompleted"]:
-            self.built_labels.add(label)
-            if any("testSummary" in child for child in event.get("children", [])):
-                self.undecided_labels.add(label)
-
-    def add_attempt(self, label: str, subject: dict[str, Any], result: dict[str, Any]) -> None:
-        attempt = Attempt(result.get("status", ""), list_outputs(result, "test.xml"), list_outputs(result, "test.log"))
-        self.attempts[label][f"{subject.get('shard')} {subject.get('run')}"] = attempt
-
-    def add_summary(self, label: str, status: str | None) -> None:
-        failed_attempts = [attempt for attempt in self.attempts[label].values() if attempt.status != "PASSED"]
-        if status in ("PASSED", "FLAKY"):
-            self.undecided_labels.discard(label)
-        elif status == "FAILED" and failed_attempts and all(map(is_quarantined, failed_attempts)):
-            self.has_quarantined_failure = True
-            self.undecided_labels.discard(label)
-        elif status in ("FAILED", "TIMEOUT", "FAILED_TO_BUILD"):
-            self.add_failure(label)
-
-    def add_failure(self, label: str) -> None:
-        if label not in self.failed_labels:
-            self.failed_labels.add(label)
-            report_target(label, self.list_reports(label), has_passed=False)
-
-    def list_reports(self, label: str) -> list[Path]:
-        return [report for attempt in self.attempts[label].values() for report in attempt.reports]
-
-    def report_passes(self) -> None:
-        for label in sorted(self.built_labels - self.failed_labels - self.undecided_labels):
-            report_target(label, self.list_reports(label), has_passed=True)
-
-    def is_excused(self) -> bool:
-        """Returns whether quarantined tests explain why Bazel reports failed tests."""
-        return self.has_quarantined_failure and not self.failed_labels and not self.undecided_labels & self.built_labels
-
-
-def convert_to_pattern(rule: bytes) -> bytes:
-    """Bazel 7 misreads a pattern that is not ASCII, so such a rule is selected with its package or a parent directory."""
-    package = rule.split(b":", 1)[0]
-    if not package.isascii():
-        return b"/".join([*itertools.takewhile(bytes.isascii, package.split(b"/")), b"..."])
-    return rule if rule.isascii() else package + b":all"
-
-
-def select_patterns(arguments: list[str]) -> list[bytes]:
-    query = subprocess.run(["bazel", "query", *arguments, *QUERY_OPTIONS.split(), AUTOMATIC_RULES], stdout=subprocess.PIPE, check=False)
-    if query.returncode:
-        sys.exit(query.returncode)
-    rules = set(query.stdout.splitlines())
-    requested = set(Path(os.environ["MERGEQ_TARGETS_FILE"]).read_bytes().splitlines())
-    for name in sorted(requested - rules - {b"*"}):
-        print(f"Skipping {name.decode(errors='replace')}, which is manual or no rule of this tree.", file=sys.stderr)
+def select_patterns(requested: set[str], arguments: list[str], directory: Path) -> dict[str, str] | None:
+    """Returns a pattern for each target that `bazel test //...` builds for `requested`, or None if those are unknown."""
+    expansion = expand_all_rules(arguments, directory)
+    labels = expansion.expanded_labels
+    automatic_labels = labels
+    if any("build_manual_tests" in option for option in expansion.options):
+        automatic_labels = expand_all_rules([*arguments, "--nobuild_manual_tests"], directory).expanded_labels
+    if labels is None or automatic_labels is None or not expansion.is_readable:
+        return None
+    known_names = labels | expansion.tests_by_suite.keys()
+    for name in sorted(requested - known_names):
+        print(f"Skipping {name}, which `bazel test {ALL_RULES}` does not build in this tree.", file=sys.stderr)
     # The target command does not see the packages of a submodule, so any change can affect them.
-    prefixes = tuple(b"//" + bytes(path) + separator for path in list_submodules() for separator in (b":", b"/"))
-    return [convert_to_pattern(rule) for rule in sorted(rules) if b"*" in requested or rule in requested or rule.startswith(prefixes)]
+    prefixes = tuple(f"//{path}{separator}" for path in list_submodules() for separator in ":/")
+    names = {name for name in known_names if name in requested or name.startswith(prefixes)}
+    selected = labels & names.union(*(expansion.tests_by_suite.get(name, ()) for name in names))
+    # Bazel runs a manual test that a pattern names, but only builds one that a wildcard includes.
+    return {label: convert_to_pattern(label) if label in automatic_labels else convert_to_wildcard(label) for label in selected}
 
 
-def list_error_locations(line: str) -> list[str]:
-    return [] if "warning" in line.lower() else list_file_locations(line)
+def run_patterns(patterns_by_label: dict[str, str] | None, arguments: list[str], directory: Path) -> int:
+    """Builds and tests the given targets, or all for None. It reports a failure at once, and the passes at the end."""
+    run = BazelRun(directory)
+    failed_labels: set[str] = set()
+    excusable_labels: set[str] = set()
+
+    def report_failure(label: str) -> None:
+        failed_labels.add(label)
+        report_target(label, run.list_reports(label), has_passed=False)
+
+    def handle_failure(label: str) -> None:
+        if label not in failed_labels:
+            if may_be_excused(run, label):
+                excusable_labels.add(label)
+            else:
+                report_failure(label)
+
+    patterns = [ALL_RULES] if patterns_by_label is None else sorted(set(patterns_by_label.values()))
+    status, locations = run.run_command(arguments, patterns, handle_failure)
+    passed_labels = run.list_passed_labels() if status in (0, BUILD_FAILED_STATUS, TESTS_FAILED_STATUS, NO_TESTS_STATUS) else set()
+    for label in sorted(excusable_labels - failed_labels):
+        with log_result_errors(f"the reports of {label}"):
+            if run.is_readable and passes_without_failed_tests(run, label, convert_to_pattern(label), arguments, directory):
+                passed_labels.add(label)
+        if label not in passed_labels:
+            report_failure(label)
+
+    accounted_labels = passed_labels | run.incompatible_labels
+    is_excused = status == TESTS_FAILED_STATUS and bool(excusable_labels) and (run.expanded_labels or {ALL_RULES}) <= accounted_labels
+    has_passed = status in (0, NO_TESTS_STATUS) or (is_excused and not failed_labels)
+    if has_passed and (unaccounted_labels := (patterns_by_label or {}).keys() - accounted_labels):
+        print(f"Building {ALL_RULES}, because Bazel's events do not show a result for {min(unaccounted_labels)}.", flush=True)
+        return run_patterns(None, arguments, directory)
+    for label in sorted(passed_labels):
+        report_target(label, run.list_reports(label), has_passed=True)
+    report_error_locations([] if has_passed else locations)
+    return 0 if has_passed else status
 
 
 def build_targets(arguments: list[str], directory: Path) -> int:
-    if not (patterns := select_patterns(arguments)):
-        return 0
-    (directory / "patterns").write_bytes(b"\n".join(patterns) + b"\n")
-    command = ["bazel", "test", *arguments, *TEST_OPTIONS.split(), f"--target_pattern_file={directory / 'patterns'}"]
+    requested = set(Path(os.environ["MERGEQ_TARGETS_FILE"]).read_text(encoding="utf-8").split("\n")) - {""}
     # In a check of the mainline, a cached pass would hide a test that its environment has broken.
     if os.environ.get("MERGEQ_CHANGE_ID") == "":
-        command.append("--nocache_test_results")
-    results = BazelResults(directory / "events")
-    command.append(f"--build_event_json_file={directory / 'events'}")
-    status, locations = run_tool(command, ".", list_error_locations, results.read_events)
-    if status in (0, BUILD_FAILED_STATUS, TESTS_FAILED_STATUS, NO_TESTS_STATUS):
-        results.report_passes()
-    if status == NO_TESTS_STATUS or (status == TESTS_FAILED_STATUS and results.is_excused()):
-        return 0
-    report_error_locations(locations if status else [])
-    return status
+        arguments = [*arguments, "--nocache_test_results"]
+    patterns_by_label = None if "*" in requested else select_patterns(requested, arguments, directory)
+    return 0 if patterns_by_label == {} else run_patterns(patterns_by_label, arguments, directory)
 
 
 if __name__ == "__main__":

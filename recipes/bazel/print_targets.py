@@ -22,6 +22,7 @@ from recipe import find_reachable, print_graph
 # Toolchain resolution adds dependencies on these rules, which `bazel query` does not report.
 GLOBAL_RULE_CLASSES = {"toolchain", "platform"}
 REPOSITORY_FILES = ("WORKSPACE", "WORKSPACE.bazel", "WORKSPACE.bzlmod", "MODULE.bazel")
+STARLARK_SUFFIXES = (".bzl", ".scl")
 # Bazel requires it of a file that MODULE.bazel includes.
 INCLUDED_FILE_SUFFIX = ".MODULE.bazel"
 MAIN_LABEL = re.compile(r"(?<![\w/:])@{0,2}//([\w./+-]*)(?::([\w./+-]+))?")
@@ -102,7 +103,7 @@ def list_configured_paths() -> set[str]:
 def list_configured_labels(nodes: dict[str, ElementTree.Element]) -> set[str]:
     """Returns the labels in options such as a `label_flag` or `--run_under`, and those that the aspects in options can use."""
     labels = find_labels(list_options())
-    for aspect in [label for label in labels if label.endswith(".bzl")]:
+    for aspect in [label for label in labels if label.endswith(STARLARK_SUFFIXES)]:
         labels |= find_own_labels(aspect)
         labels |= {label for label, node in nodes.items() if node.tag == "rule" and label.startswith(aspect.split(":")[0] + ":")}
     return labels
@@ -115,7 +116,7 @@ def convert_label_to_path(label: str) -> str:
 
 def is_global_file(path: str) -> bool:
     """Returns whether `path` can affect rules that do not list it. Such a file gets no owner."""
-    return "/" not in path or path.endswith((".bzl", ".bazelrc", ".patch"))
+    return "/" not in path or path.endswith((*STARLARK_SUFFIXES, ".bazelrc", ".patch"))
 
 
 def find_own_labels(label: str) -> set[str]:
@@ -135,7 +136,13 @@ def list_repository_inputs(external_nodes: dict[str, ElementTree.Element]) -> se
     locations = (decode_name(node.attrib["location"]).rsplit(":", 2)[0] for node in external_nodes.values())
     paths = (Path(location).resolve() for location in locations)
     own_paths = {str(path.relative_to(Path.cwd())) for path in paths if path.is_relative_to(Path.cwd())}
-    return own_paths | set(map(convert_label_to_path, list_repository_labels(INCLUDED_FILE_SUFFIX, ".bzl")))
+    return own_paths | set(map(convert_label_to_path, list_repository_labels(INCLUDED_FILE_SUFFIX, *STARLARK_SUFFIXES)))
+
+
+def list_loaded_files(nodes: dict[str, ElementTree.Element]) -> set[str]:
+    """Returns the files of this tree that Bazel has loaded for the BUILD files among `nodes`, directly or not."""
+    labels = {label for node in nodes.values() for label in list_attributes(node, "load", "name")}
+    return {convert_label_to_path(label) for label in labels if label.startswith("//")}
 
 
 def list_successors(label: str, nodes: dict[str, ElementTree.Element]) -> set[str]:
@@ -165,7 +172,7 @@ def read_graph() -> tuple[list[dict[str, object]], Inputs | None]:
     expression = "deps(set(" + " ".join(f'"{label}"' for label in sorted(external_inputs)) + "))"
     dependencies = run_query(expression, "--keep_going", "--noimplicit_deps") if external_inputs else {}
     external_nodes = {label: node for label, node in dependencies.items() if label.startswith("@")}
-    global_paths = list_repository_inputs(external_nodes) | list_configured_paths()
+    global_paths = list_repository_inputs(external_nodes) | list_configured_paths() | list_loaded_files(nodes)
     configured_labels = (list_configured_labels(nodes) | list_repository_labels(INCLUDED_FILE_SUFFIX)) & nodes.keys()
     global_paths |= {convert_label_to_path(label) for label in configured_labels if nodes[label].tag == "source-file"}
     global_labels = configured_labels | {name for name in rules if nodes[name].get("class") in GLOBAL_RULE_CLASSES}

@@ -19,6 +19,9 @@ import java.util.function.UnaryOperator;
 public final class ReportDirectory {
     public static final String TARGETS_FILE = "targets.tsv";
 
+    /** The program that writes this file is only one step of the command, so its passes say nothing about later steps. */
+    public static final String PARTIAL_MARKER = "partial";
+
     static final int MAX_TARGETS_FILE_BYTES = 16 << 20;
 
     private ReportDirectory() {}

@@ -50,6 +50,20 @@ public final class ShellScript {
         }
     }
 
+    /** Returns whether {@code command} only starts one program, so that no failure can make its shell omit a step. */
+    public static boolean runsOneProgram(String command) {
+        try {
+            List<Command> commands = Statement.streamCommands(ShellParser.parseScript(normalizeLines(command)))
+                    .toList();
+            return commands.size() == 1
+                    && commands.get(0).kind() == Command.Kind.SIMPLE
+                    && commands.get(0).nestedScript().isEmpty()
+                    && !commands.get(0).hasName(".", "source", "eval");
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
+    }
+
     private static String normalizeLines(String command) {
         return command.lines().collect(Collectors.joining("\n", "", "\n"));
     }

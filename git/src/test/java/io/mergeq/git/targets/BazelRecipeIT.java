@@ -239,6 +239,60 @@ class BazelRecipeIT {
     }
 
     @Test
+    void buildsAndTestsWhatBazelSelectsForAllRules() throws Exception {
+        createWorkspace()
+                .writeFiles(Map.of(
+                        ".bazelrc",
+                        BAZELRC + "test --build_manual_tests --noincompatible_sandbox_hermetic_tmp\n",
+                        "tool/rules.bzl",
+                        """
+                        def write_test(context):
+                            context.actions.write(context.outputs.executable, 'false', is_executable = True)
+                            return [DefaultInfo(runfiles = context.runfiles(context.files.data))]
+                        failing_test = rule(write_test, test = True, attrs = {'data': attr.label_list(allow_files = True)})
+                        """,
+                        "c#/BUILD",
+                        formatRule("cart", "") + formatRule("cart#unit", "'missing.c'"),
+                        "unrun/BUILD",
+                        "load('//tool:rules.bzl', 'failing_test')\nfailing_test(name = 'test', tags = ['manual'])",
+                        "tool/BUILD.bazel",
+                        """
+                        load('rules.bzl', 'failing_test')
+                        filegroup(name = 'cart')
+                        filegroup(name = 'cart#unit', srcs = ['missing.c'])
+                        failing_test(name = 'member', tags = ['manual'])
+                        test_suite(name = 'suite', tests = [':member'])
+                        """,
+                        "unbuilt/BUILD",
+                        "load('//tool:rules.bzl', 'failing_test')\n"
+                                + "failing_test(name = 'test', data = ['missing.c'], tags = ['manual'])"));
+
+        assertBuildStatus("//tool:cart\n//unrun:test\n", 0);
+        assertBuildStatus("//tool:cart#unit\n", 1);
+        assertBuildStatus("//c#:cart#unit\n", 1);
+        assertThat(readOutput()).contains("missing.c");
+        assertBuildStatus("//unbuilt:test\n", 1);
+        assertThat(runBuild("//tool:member\n")).as(readOutput()).isNotZero();
+        assertThat(runBuild("//tool:suite\n")).as(readOutput()).isNotZero();
+    }
+
+    @Test
+    void loadedFileAffectsAllTargets() throws Exception {
+        createWorkspace()
+                .writeFiles(Map.of(
+                        ".bazelrc", BAZELRC + "common --experimental_enable_scl_dialect\n",
+                        "config/BUILD", "filegroup(name = 'srcs', srcs = glob(['**']))",
+                        "config/versions.scl", "VERSION = '1'",
+                        "config/notes.txt", "",
+                        "tool/BUILD.bazel", "load('//config:versions.scl', 'VERSION')\nfilegroup(name = VERSION)"));
+
+        GraphUnion graph = readGraph();
+
+        assertThat(graph.findOwners(List.of("config/versions.scl"))).isEmpty();
+        assertThat(graph.findOwners(List.of("config/notes.txt"))).containsExactly("//config:srcs");
+    }
+
+    @Test
     void findsTargetThatReadsEditThroughSymbolicLink() throws IOException {
         TestRemote remote = createWorkspace();
         Files.createSymbolicLink(remote.getCloneDirectory().resolve("tool/link.txt"), Path.of("../lib/a.txt"));

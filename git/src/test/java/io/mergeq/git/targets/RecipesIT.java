@@ -64,8 +64,8 @@ class RecipesIT {
                         new Target("app", List.of("app"), List.of("libs/text")),
                         new Target("extra", List.of("extra"), List.of()),
                         new Target("libs", List.of("libs/pom.xml"), List.of()),
-                        new Target("libs/broken", List.of("libs/broken"), List.of()),
-                        new Target("libs/text", List.of("libs/text"), List.of("libs")));
+                        new Target("libs/broken", List.of("libs/broken", "libs/pom.xml"), List.of()),
+                        new Target("libs/text", List.of("libs/pom.xml", "libs/text"), List.of("libs")));
         assertBuildStatus("maven", "app", 0);
         assertBuildStatus("maven", "libs/broken", 1);
 

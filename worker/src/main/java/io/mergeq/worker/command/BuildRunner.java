@@ -182,7 +182,10 @@ final class BuildRunner {
             TestListener tests)
             throws IOException, InterruptedException {
         String mainlineCommit = Objects.requireNonNull(request.mainlineCommit());
-        BuildCommits commits = BuildCommits.fromResult(mainlineCommit, request, applied);
+        BuildCommits appliedCommits = BuildCommits.fromResult(mainlineCommit, request, applied);
+        BuildCommits commits = request.groupMembers().size() > 1
+                ? appliedCommits.squashMembers(mirror, Instant.now().getEpochSecond())
+                : appliedCommits;
         BuildOrigins origins = new BuildOrigins(mirror.getGit(), commits);
         BuildContext build = new BuildContext(request, workspace, origins, control, log);
         RequiredJob job = request.job();
@@ -275,7 +278,7 @@ final class BuildRunner {
                         error.get());
             }
             Map<String, String> environment = BuildEnvironment.createVariables(request, commits, workspace);
-            TestReportCollector collector = new TestReportCollector(workspace, request.targets(), tests);
+            TestReportCollector collector = new TestReportCollector(workspace, command, request.targets(), tests);
             CommandOutcome outcome =
                     collector.watchCommand(threads, () -> session.runCommand(environment, control, build.log));
             return collector.addResults(toReport(outcome, workspace), build.log);

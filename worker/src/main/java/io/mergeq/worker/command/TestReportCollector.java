@@ -1,6 +1,7 @@
 package io.mergeq.worker.command;
 
 import io.mergeq.api.BuildTests;
+import io.mergeq.config.shell.ShellScript;
 import io.mergeq.core.model.BuildReport;
 import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.FailedTest;
@@ -14,7 +15,10 @@ import io.mergeq.testreports.ReportSummaries;
 import io.mergeq.testreports.TargetOutcome;
 import io.mergeq.testreports.TargetReport;
 import io.mergeq.testreports.TestOutcome;
+import io.mergeq.testreports.TestResult;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,30 +45,39 @@ final class TestReportCollector {
     /** Every slot may read this much while its command runs. Further failures wait for the command's end. */
     private static final ReportLimits LIVE_LIMITS = new ReportLimits(64 << 20, 200_000, 64, 20_000, 2 << 20, 1 << 20);
 
+    /** A read within {@link #LIVE_LIMITS} takes up to about 20 MB, so the slots share these permits. */
+    private static final Semaphore LIVE_READ_PERMITS = new Semaphore(2, true);
+
+    /** Bounds what each slot retains until its command ends. */
+    private static final int MAX_EARLY_TEST_COUNT = 128;
+
     private final Workspace workspace;
+    private final String command;
     private final Set<String> targets;
     private final TestListener listener;
     private final SecretMask mask;
     private final List<TargetReport> earlyReports = new ArrayList<>();
+    private int omittedEarlyTestCount;
 
     interface CommandCall {
         CommandOutcome runCommand() throws IOException, InterruptedException;
     }
 
     /** {@code targets} are those that the command was asked to build. */
-    TestReportCollector(Workspace workspace, List<String> targets, TestListener listener) {
+    TestReportCollector(Workspace workspace, String command, List<String> targets, TestListener listener) {
         this.workspace = workspace;
+        this.command = command;
         this.targets = Set.copyOf(targets);
         this.listener = listener;
         this.mask = workspace.getSecretMask();
     }
 
-    /** Runs {@code command}, and meanwhile passes its failures to the listener from one of {@code threads}. */
-    CommandOutcome watchCommand(Executor threads, CommandCall command) throws IOException, InterruptedException {
+    /** Makes {@code call}, and meanwhile passes its failures to the listener from one of {@code threads}. */
+    CommandOutcome watchCommand(Executor threads, CommandCall call) throws IOException, InterruptedException {
         CountDownLatch commandEnd = new CountDownLatch(1);
         CompletableFuture<Void> polling = CompletableFuture.runAsync(() -> pollFailures(commandEnd), threads);
         try {
-            return command.runCommand();
+            return call.runCommand();
         } finally {
             commandEnd.countDown();
             polling.join();
@@ -75,7 +88,7 @@ final class TestReportCollector {
     BuildReport addResults(BuildReport report, BoundedLog log) throws InterruptedException {
         if (!report.result().isConclusive()) {
             // Reading would delay the release of the slot.
-            listener.onReports().accept(ReportSummaries.toBuildTests(earlyReports));
+            listener.onReports().accept(summarizeEarlyReports());
             return report;
         }
         FULL_READ_PERMIT.acquire();
@@ -87,8 +100,7 @@ final class TestReportCollector {
         } catch (InvalidReportException e) {
             String error = mask.maskText(String.valueOf(e.getMessage()));
             log.writeNote("ignoring all test reports, because of " + error);
-            BuildTests earlyTests = ReportSummaries.toBuildTests(earlyReports);
-            listener.onReports().accept(earlyTests.withError(error));
+            listener.onReports().accept(summarizeEarlyReports().withError(error));
             return report;
         } finally {
             FULL_READ_PERMIT.release();
@@ -109,10 +121,16 @@ final class TestReportCollector {
                 workspace.getReportDirectory(), workspace.getReportLink(), LIVE_LIMITS, mask::maskText);
         try {
             while (!commandEnd.await(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
-                List<TargetReport> failures = maskTargets(directory.readNewFailures());
-                if (!failures.isEmpty()) {
-                    earlyReports.addAll(failures);
-                    listener.onFailures().handleFailures(ReportSummaries.listFailedTests(failures));
+                if (LIVE_READ_PERMITS.tryAcquire(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
+                    List<FailedTest> tests;
+                    try {
+                        tests = readNewFailures(directory);
+                    } finally {
+                        LIVE_READ_PERMITS.release();
+                    }
+                    if (!tests.isEmpty()) {
+                        listener.onFailures().handleFailures(tests);
+                    }
                 }
                 if (earlyReports.size() >= TestResults.MAX_FAILED_TEST_COUNT) {
                     return;
@@ -123,6 +141,43 @@ final class TestReportCollector {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /** Retains only the first failed tests, and at least one of each target. */
+    private List<FailedTest> readNewFailures(LiveReportDirectory directory) throws IOException {
+        List<TargetReport> failures = maskTargets(directory.readNewFailures());
+        for (TargetReport report : failures) {
+            int retainedCount = earlyReports.stream()
+                    .mapToInt(other -> other.tests().size())
+                    .sum();
+            List<TestResult> tests = report.tests().stream()
+                    .filter(test -> test.outcome() == TestOutcome.FAILED)
+                    .limit(Math.max(1, MAX_EARLY_TEST_COUNT - retainedCount))
+                    .toList();
+            omittedEarlyTestCount += report.tests().size() - tests.size();
+            if (earlyReports.size() < MAX_EARLY_TEST_COUNT) {
+                earlyReports.add(new TargetReport(report.target(), report.outcome(), tests));
+            } else {
+                omittedEarlyTestCount += 1 + tests.size();
+            }
+        }
+        return TestResults.limitFailedTests(ReportSummaries.listFailedTests(failures));
+    }
+
+    private BuildTests summarizeEarlyReports() {
+        BuildTests tests = ReportSummaries.toBuildTests(earlyReports);
+        return BuildTests.collectResults(tests.targets(), tests.tests(), tests.omittedCount() + omittedEarlyTestCount);
+    }
+
+    /**
+     * Returns whether the passes that a failed command has reported cover all its steps. A command that writes them itself, or
+     * through its only program, must report a target only after all the work for it.
+     */
+    private boolean reportsWholeCommand() {
+        return (ShellScript.runsOneProgram(command) || command.contains(ReportDirectory.TARGETS_FILE))
+                && Files.notExists(
+                        workspace.getReportDirectory().resolve(ReportDirectory.PARTIAL_MARKER),
+                        LinkOption.NOFOLLOW_LINKS);
     }
 
     /** A name with a secret becomes that of no target, because its masked form could be the name of another. */
@@ -157,7 +212,7 @@ final class TestReportCollector {
                                 .filter(TestReportCollector::hasFailedInTests)
                                 .count();
         return (failedTargets.contains("") ? report : report.withFailedTargets(limitTargets(failedTargets)))
-                .withTestResults(new TestResults(failedTests, passedTargets, true, listsAllFailures));
+                .withTestResults(new TestResults(failedTests, passedTargets, reportsWholeCommand(), listsAllFailures));
     }
 
     private List<String> listPassedTargets(List<TargetReport> reports) {

@@ -453,6 +453,22 @@ class CheckoutContentTest {
         }
     }
 
+    @Test
+    void groupIsOneCommitOnItsBase() throws IOException {
+        try (ExecutorFixture fixture = createFixture("""
+                test "$(git rev-parse HEAD HEAD^@ | xargs)" = "$MERGEQ_COMMIT $MERGEQ_MAINLINE_COMMIT"
+                git diff --name-only HEAD^; git diff-tree --no-commit-id --name-only -r HEAD
+                """)) {
+            fixture.setGroupMembers("b", "c");
+            assertThat(runBuild(
+                            fixture,
+                            remote.createBranch("a", Map.of("a", "assumed\n")),
+                            remote.createBranch("b", Map.of("b", "1")),
+                            remote.createBranch("c", Map.of("c", "1"))))
+                    .endsWith("\nb\nc\nb\nc\nmergeq: passed\n");
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"200, failed", "404, failed", "403, lost", "503, cancelled"})
     void onlyAMissingLfsObjectFailsTheBuild(int batchStatus, String expectedResult) throws IOException {

@@ -1,7 +1,6 @@
 package io.mergeq.worker.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.mergeq.core.model.FailedTest;
@@ -33,6 +32,11 @@ class RecipeResultsIT {
     private static final String LIB_DEPENDENCY = "<dependencies><dependency><groupId>example</groupId>"
             + "<artifactId>lib</artifactId><version>1</version></dependency></dependencies>";
 
+    private static final String SKIPPING_BUILD = "maven.py build --skip-dependency-tests";
+    private static final String FLAKY_JEST_TEST = """
+            test('cart is (flaky)', () => { const error = new Error('slow'); error.response = {error}; throw error; });
+            """;
+
     @TempDir
     Path project;
 
@@ -41,6 +45,7 @@ class RecipeResultsIT {
 
     private Path reportDirectory;
     private List<String> quarantinedTests = List.of();
+    private List<String> quarantinedTargets = List.of();
 
     @BeforeEach
     void requirePython() throws Exception {
@@ -92,13 +97,13 @@ class RecipeResultsIT {
 
         assertThat(runRecipe("maven.py build", 1, "app", "lib"))
                 .containsExactly("FAILED lib [CartTest#flaky]", "PASSED app []");
-        assertThat(runRecipe("maven.py build", 0, "app")).containsExactly("PASSED app []");
+        assertThat(runRecipe(SKIPPING_BUILD, 0, "app")).containsExactly("PASSED app []");
         assertThat(readOutput()).doesNotContain("Running CartTest");
 
         quarantinedTests = List.of("CartTest#flaky", "CartIT#flaky");
         assertThat(runRecipe("maven.py build", 0, "lib", "integration"))
                 .containsExactly("PASSED integration [CartIT#flaky]", "PASSED lib [CartTest#flaky]");
-        assertThat(runRecipe("maven.py build", 1, "defect", "crash", "invalid", "app"))
+        assertThat(runRecipe(SKIPPING_BUILD, 1, "defect", "crash", "invalid", "app"))
                 // A crash may lose the report of an earlier class.
                 .map(line -> line.replace("crash [CartIT#flaky]", "crash []"))
                 .containsExactly(
@@ -117,7 +122,23 @@ class RecipeResultsIT {
         writeMavenTest("app", "AppTest", "", "assert Boolean.getBoolean(\"maven.build.cache.skipSave\");");
 
         assertThat(runRecipe("maven.py build", 1, "app", "lib")).contains("PASSED app []");
-        assertThat(runRecipe("maven.py build", 0, "app")).containsExactly("PASSED app []");
+        assertThat(runRecipe(SKIPPING_BUILD, 0, "app")).containsExactly("PASSED app []");
+    }
+
+    /** Both modules have the same group id and artifact id, and tests of the same name. */
+    @Test
+    void mavenDistinguishesModulesWithEqualNames() throws Exception {
+        writeMavenRoot(List.of("first", "second"));
+        for (String module : List.of("first", "second")) {
+            writeMavenModule(module, "CartTest", "");
+            writeFile(module + "/pom.xml", formatPom("api", "<version>" + module + "</version>"));
+        }
+        assertThat(runRecipe(SKIPPING_BUILD, 1, "first")).containsExactly("FAILED first [CartTest#flaky]");
+
+        quarantinedTests = List.of("CartTest#flaky");
+        quarantinedTargets = List.of("first\tCartTest#flaky");
+        assertThat(runRecipe("maven.py build", 1, "*"))
+                .containsExactly("FAILED second [CartTest#flaky]", "PASSED . []", "PASSED first [CartTest#flaky]");
     }
 
     @Test
@@ -148,11 +169,10 @@ class RecipeResultsIT {
         assertThat(runRecipe("maven.py build", 1, "lib")).containsExactly("FAILED lib [CartTest#flaky]");
     }
 
-    /** The module {@code packaged} is a known issue: it should pass, but no POM names the output that it needs. */
+    /** No POM names the output that the module {@code packaged} needs. */
     @ParameterizedTest
-    @CsvSource({"named, 0, PASSED named []", "packaged, 1, FAILED packaged [AppTest#run]"})
-    void mavenRunsTheTestsOfADependencyThatAPathNames(String target, int expectedStatus, String expectedResult)
-            throws Exception {
+    @CsvSource({"named, --skip-dependency-tests", "packaged, ''"})
+    void mavenRunsTheTestsOfADependencyWhoseOutputIsNeeded(String target, String option) throws Exception {
         writeMavenRoot(List.of("lib", target));
         writeFile("lib/pom.xml", formatPom("lib", ""));
         writeFile("lib/src/main/resources/readme.txt", "");
@@ -161,7 +181,7 @@ class RecipeResultsIT {
         writeFile(target + "/pom.xml", formatPom(target, properties + LIB_DEPENDENCY));
         writeMavenTest(target, "AppTest", "", "assert getClass().getResource(\"/openapi.json\") != null;");
 
-        assertThat(runRecipe("maven.py build", expectedStatus, target)).containsExactly(expectedResult);
+        assertThat(runRecipe("maven.py build " + option, 0, target)).containsExactly("PASSED " + target + " []");
     }
 
     @Test
@@ -186,21 +206,23 @@ class RecipeResultsIT {
                 def write_test(context):
                     context.actions.write(context.outputs.executable, context.attr.script, is_executable = True)
                 script_test = rule(write_test, test = True, attrs = {"script": attr.string()})
+                def format_skippable(rest):
+                    return 'if [ "$MERGEQ_SKIPPED_TESTS" != Cart#flaky ]; then %s; fi; %s' % (format_failures('flaky'), rest)
                 def format_failures(*names):
                     cases = "".join(["<testcase classname='Cart' name='%s'><failure/></testcase>" % name for name in names])
                     return 'echo "<testsuite>%s</testsuite>" >$XML_OUTPUT_FILE; exit 1' % cases
                 """);
         writeFile("BUILD", """
-                load('rules.bzl', 'format_failures', 'script_test')
+                load('rules.bzl', 'format_failures', 'format_skippable', 'script_test')
                 script_test(name = 'passing', script = 'true')
-                script_test(name = 'flaky', script = format_failures('flaky'))
+                script_test(name = 'flaky', script = format_skippable('true'))
+                script_test(name = 'namesake', script = format_skippable('true'))
                 script_test(name = 'defect', script = format_failures('flaky', 'real'))
                 script_test(name = 'crash', shard_count = 2,
                     script = 'touch $TEST_SHARD_STATUS_FILE; [ $TEST_SHARD_INDEX = 0 ] || kill -SEGV $$; ' + format_failures('flaky'))
-                script_test(name = 'late_crash', script = format_failures('flaky').replace('exit 1', 'kill -SEGV $$'))
-
-                script_test(name = 'stopped', script = 'echo "!!!! stopping after 1 failures !!!!"; ' + format_failures('flaky'))
-                script_test(name = 'panic', script = 'echo "panic: runtime error [recovered]"; ' + format_failures('flaky'))
+                script_test(name = 'late_crash', script = format_skippable('exit 1').replace('exit 1', 'kill -SEGV $$'))
+                script_test(name = 'stopped', script = format_skippable(format_failures('real')))
+                script_test(name = 'panic', script = format_skippable('exit 2'))
                 script_test(name = 'unreported', script = 'echo "panic: runtime error"; exit 2')
                 filegroup(name = 'library')
                 filegroup(name = 'invalid', srcs = ['missing.c'])
@@ -227,11 +249,14 @@ class RecipeResultsIT {
             assertThat(runRecipe("bazel/build.sh", 1, "//:flaky", "//:invalid"))
                     .containsExactly("FAILED //:invalid []", "PASSED //:flaky [Cart#flaky]");
 
-            // An open bug: see journal/test-results-path.md.
-            assertThatThrownBy(() -> runRecipe("bazel/build.sh", 3, "//:late_crash"))
-                    .as("expected to fail")
-                    .hasMessageContaining("but was: 0");
+            assertThat(runRecipe("bazel/build.sh", 3, "//:late_crash"))
+                    .containsExactly("FAILED //:late_crash [Cart#flaky]");
 
+            quarantinedTargets = List.of("//:flaky\tCart#flaky");
+            assertThat(runRecipe("bazel/build.sh", 3, "//:flaky", "//:namesake"))
+                    .containsExactly("FAILED //:namesake [Cart#flaky]", "PASSED //:flaky [Cart#flaky]");
+
+            quarantinedTargets = List.of();
             quarantinedTests = List.of("Cart#flaky", "unreported", "./unreported");
             assertThat(runRecipe("bazel/build.sh", 3, "//:stopped", "//:panic", "//:unreported"))
                     .map(line -> line.replace("./", ""))
@@ -246,48 +271,71 @@ class RecipeResultsIT {
 
     @Test
     void npmExcusesOnlyQuarantinedFailuresOfJest() throws Exception {
-        assumeTrue(runShell("command -v npm") == 0, "npm is not on PATH");
         Map<String, String> workspaces = Map.of(
-                "flaky", "'scripts':{'test':'true && jest flaky'}",
-                "teardown", "'scripts':{'test':'jest teardown'}",
-                "post", "'scripts':{'test':'jest flaky','posttest':'false'}",
-                "chain", "'scripts':{'test':'jest flaky --outputFile=$MERGEQ_TEST_REPORTS_DIRECTORY/a.json && true'}",
+                "flaky", "'scripts':{'test':'true && jest'}",
+                "teardown", "'scripts':{'test':'jest'}",
+                "post", "'scripts':{'test':'jest','posttest':'false'}",
+                "chain", "'scripts':{'test':'jest && true'}",
                 "invalid", "'scripts':{'build':'false'}",
                 "user", "'dependencies':{'invalid':'*'}");
         writeJestWorkspaces(workspaces);
+        writeFile("teardown/a.test.js", FLAKY_JEST_TEST + "afterAll(() => { throw new Error(); });");
 
         assertThat(runRecipe("npm.py build", 1, "flaky"))
-                .containsExactly("FAILED flaky [flaky/a.test.js#cart is flaky]");
+                .containsExactly("FAILED flaky [flaky/a.test.js#cart is (flaky)]");
+        assertThat(reportDirectory.resolve(ReportDirectory.PARTIAL_MARKER)).exists();
 
         quarantineJestTests(workspaces);
         assertThat(runRecipe("npm.py build", 0, "flaky"))
-                .containsExactly("PASSED flaky [flaky/a.test.js#cart is flaky]");
+                .containsExactly("PASSED flaky [flaky/a.test.js#cart is (flaky)]");
         assertThat(runRecipe("npm.py build", 1, "*"))
                 .containsExactlyInAnyOrder(
                         "FAILED invalid []",
                         "FAILED chain []",
-                        "PASSED flaky [flaky/a.test.js#cart is flaky]",
-                        "FAILED post [post/a.test.js#cart is flaky]",
-                        "FAILED teardown [teardown/a.test.js, teardown/a.test.js#cart is flaky]");
+                        "PASSED flaky [flaky/a.test.js#cart is (flaky)]",
+                        "FAILED post [post/a.test.js#cart is (flaky)]",
+                        "FAILED teardown [teardown/a.test.js, teardown/a.test.js#cart is (flaky)]");
     }
 
     @Test
     void npmExcusesNoFailureOfJestThatNoTestCaused() throws Exception {
-        assumeTrue(runShell("command -v npm") == 0, "npm is not on PATH");
-        Map<String, String> workspaces = Map.of(
-                "obsolete", "'scripts':{'test':'jest obsolete'}",
-                "uncovered", "'scripts':{'test':'echo Jest: Uncovered count for lines && jest flaky'}",
-                "strict-reporter", "'scripts':{'test':'jest flaky'}",
-                "other-reporter", "'scripts':{'test':'jest flaky'}");
+        Map<String, String> workspaces = Stream.of(
+                        "obsolete", "exit-code", "crash", "namesake", "processor", "strict-reporter", "other-reporter")
+                .collect(Collectors.toMap(name -> name, name -> "'scripts':{'test':'jest --runInBand'}"));
         writeJestWorkspaces(workspaces);
-        writeFile("strict-reporter/reporter.js", "module.exports = class { getLastError() {} };");
-        writeFile("other-reporter/reporter.js", "module.exports = class { onRunComplete() {} };");
+        String lateCrash = "() => { require('fs').stat('.', () => require('child_process')"
+                + ".execFile('sleep', ['0.5'], () => { throw new Error('late'); })); }";
+        writeFile("obsolete/__snapshots__/deleted.test.js.snap", "");
+        writeFile("crash/b.test.js", "test('saves', " + lateCrash + ");");
+        writeFile("namesake/b.test.js", "test('Cart is (flaky)', " + lateCrash + ");");
+        writeJestPlugin("exit-code", "globalTeardown: './plugin.js'", "() => { process.exitCode = 1; }");
+        writeJestPlugin(
+                "processor", "testResultsProcessor: './plugin.js'", "results => ({...results, success: false})");
+        writeJestPlugin("strict-reporter", "reporters: ['./plugin.js']", "class { getLastError = () => new Error(); }");
+        writeJestPlugin("other-reporter", "reporters: ['./plugin.js']", "class { onRunComplete() {} }");
+        writeFile("other-reporter/b.test.js", "test('cart is (flaky)', () => {});");
         quarantineJestTests(workspaces);
 
         assertThat(runRecipe("npm.py build", 1, "*"))
                 .map(line -> line.replaceFirst(" \\[.*", ""))
                 .containsExactlyInAnyOrder(
-                        "FAILED obsolete", "FAILED uncovered", "FAILED strict-reporter", "PASSED other-reporter");
+                        "FAILED obsolete",
+                        "FAILED exit-code",
+                        "FAILED crash",
+                        "FAILED namesake",
+                        "FAILED processor",
+                        "FAILED strict-reporter",
+                        "PASSED other-reporter");
+    }
+
+    @Test
+    void npmKeepsTheStatusOfJestIfItsResultsAreUnreadable() throws Exception {
+        String damage = "echo [{}] >$MERGEQ_JEST_RESULTS_FILE";
+        writeJestWorkspaces(Map.of("cart", "'scripts':{'test':'jest','posttest':'" + damage + "'}"));
+        writeFile("cart/a.test.js", "test('adds', () => {});");
+
+        assertThat(runRecipe("npm.py build", 0, "cart")).containsExactly("PASSED cart []");
+        assertThat(readOutput()).contains("Cannot read Jest's results for cart");
     }
 
     /** A rebuild after a flake skips the target of the root, and so may a check of the mainline. */
@@ -308,15 +356,21 @@ class RecipeResultsIT {
         assertThat(runRecipe("npm.py build", 0, "app")).contains("PASSED app []");
     }
 
-    /** The program {@code jest} replays what Jest 30 wrote, with its paths replaced, and its stack traces and configuration shortened. */
+    private void writeJestPlugin(String workspace, String setting, String plugin) throws IOException {
+        writeFile(workspace + "/jest.config.js", "module.exports = {" + setting + "};");
+        writeFile(workspace + "/plugin.js", "module.exports = " + plugin + ";");
+    }
+
+    /** Each workspace gets {@link #FLAKY_JEST_TEST}, whose error has a circular reference. */
     private void writeJestWorkspaces(Map<String, String> fieldsByWorkspace) throws Exception {
-        writeProgram("jest", """
-                replay() { sed "s|/workspace|$PWD|" '%s/worker/src/test/resources/jest/'"$1"; }
-                for last; do if [ "$last" = --debug ] && [ -f reporter.js ]; then replay debug.txt; fi; done
-                replay "$1.json" >"${last#--outputFile=}"; exit 1
-                """.formatted(CHECKOUT));
+        assumeTrue(runShell("command -v npm") == 0, "npm is not on PATH");
+        String modules = System.getenv("JEST_NODE_MODULES");
+        String program =
+                modules == null ? CHECKOUT + "/worker/src/test/resources/jest.cjs" : modules + "/jest/bin/jest.js";
+        writeProgram("jest", "exec node '" + program + "' \"$@\"");
         writeFile("package.json", "{\"workspaces\":[\"*\"]}");
         for (Map.Entry<String, String> entry : fieldsByWorkspace.entrySet()) {
+            writeFile(entry.getKey() + "/a.test.js", FLAKY_JEST_TEST);
             writeFile(
                     entry.getKey() + "/package.json",
                     ("{'version':'1.0.0','name':'" + entry.getKey() + "'," + entry.getValue() + "}")
@@ -327,7 +381,7 @@ class RecipeResultsIT {
 
     private void quarantineJestTests(Map<String, String> fieldsByWorkspace) {
         quarantinedTests = fieldsByWorkspace.keySet().stream()
-                .map(name -> name + "/a.test.js#cart is flaky")
+                .map(name -> name + "/a.test.js#cart is (flaky)")
                 .toList();
     }
 
@@ -381,6 +435,7 @@ class RecipeResultsIT {
         reportDirectory = Files.createTempDirectory(output, "reports");
         Files.write(output.resolve("targets"), List.of(targets));
         Files.write(output.resolve("quarantined"), quarantinedTests);
+        Files.write(output.resolve("quarantined-targets"), quarantinedTargets);
         int status = runShell("'" + CHECKOUT + "'/recipes/" + command);
         assertThat(status).as(readOutput()).isEqualTo(expectedStatus);
         return readReports(reportDirectory).stream()
@@ -406,6 +461,7 @@ class RecipeResultsIT {
                         "PATH", output + "/bin:" + System.getenv("PATH"),
                         "MERGEQ_TARGETS_FILE", output + "/targets",
                         "MERGEQ_QUARANTINED_TESTS_FILE", output + "/quarantined",
+                        "MERGEQ_QUARANTINED_TARGETS_FILE", output + "/quarantined-targets",
                         "MERGEQ_TEST_REPORTS_DIRECTORY", reportDirectory.toString(),
                         "npm_config_cache", output + "/npm",
                         "npm_config_offline", "true",

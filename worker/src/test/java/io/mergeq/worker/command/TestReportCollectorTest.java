@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.api.BuildTests;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.SandboxConfig;
+import io.mergeq.core.model.BuildKind;
 import io.mergeq.core.model.BuildReport;
 import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.RequiredJob;
 import io.mergeq.core.model.TestResults;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs commands that write reports in the sandbox. The fixture's builds have the targets {@link #FIRST} and {@link #SECOND}. */
@@ -135,6 +138,56 @@ class TestReportCollectorTest {
         assertThat(report.testResults()).isEqualTo(TestResults.NONE);
         assertThat(fixture.getLog(build)).contains("ignoring all test reports").doesNotContain("hunter22");
         assertThat(fixture.getStoredTests(build).error()).isNotBlank().doesNotContain("hunter22");
+    }
+
+    /** {@code recipe.sh} decides as the recipes do whether it is the whole command. */
+    @ParameterizedTest
+    @CsvSource({
+        "sh recipe.sh, true",
+        "A=1 exec sh recipe.sh, true",
+        "sh exec.sh, true",
+        "sh build.sh, true",
+        "sh build.sh; : >>targets.tsv, true",
+        "sh recipe.sh && sh lint.sh, false",
+        "sh build.sh && sh lint.sh, false",
+        "sh -c \"sh build.sh && sh lint.sh\", false",
+        "sh wrapper.sh, false",
+        ". ./wrapper.sh, false"
+    })
+    void passesOfAFailedBuildAreReusableOnlyIfNoStepWasOmitted(String command, boolean expectsReuse)
+            throws IOException {
+        String reports = "report passed \"$second\"; report failed \"$first\"; exit 1";
+        String marker = "case ${MERGEQ_COMMAND_PID-} in $$ | $PPID) ;; *) : >partial ;; esac\n";
+        String mainline = remote.pushToMainline(Map.of(
+                "build.sh",
+                PRELUDE + reports,
+                "recipe.sh",
+                PRELUDE + marker + reports,
+                "exec.sh",
+                "exec sh recipe.sh",
+                "wrapper.sh",
+                "sh recipe.sh && sh lint.sh"));
+
+        BuildReport report = fixture.startJob(
+                        new RequiredJob("test", command, List.of(), List.of()), BuildKind.SPECULATIVE, mainline)
+                .awaitReport();
+
+        assertThat(report.failedTargets()).containsExactly(FIRST);
+        assertThat(report.testResults().isReusable()).isEqualTo(expectsReuse);
+    }
+
+    @Test
+    void retainsFewTestsWhileTheCommandRuns() throws Exception {
+        ExecutorFixture.StartedBuild build = startBuild("""
+                { echo '<testsuite>'; seq -f '<testcase name="t%g"><failure/></testcase>' 5000; echo '</testsuite>'; } >a.xml
+                report failed "$first" a.xml; sleep 1000
+                """);
+        ExecutorFixture.waitUntil(
+                "the first failure", () -> !build.control().listFailedTests().isEmpty());
+        build.control().cancelBuild();
+
+        assertThat(fixture.getStoredTests(build).tests()).hasSize(128);
+        assertThat(fixture.getStoredTests(build).omittedCount()).isEqualTo(5_000 - 128);
     }
 
     @Test
