@@ -137,6 +137,19 @@ tests:
             exp_annotations:
               summary: The CI system accepts or starts no jobs. See 'mergeq status'.
 
+  - name: queue_stalled
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_problem{job="mergeq-failing", instance="a", kind="queue_stalled"}', values: 1+0x40 }
+      - { series: 'mergeq_problem{job="mergeq-recovered", instance="a", kind="queue_stalled"}', values: 1 1 0+0x38 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MergeqPlannerStalled
+        exp_alerts:
+          - exp_labels: { job: mergeq-failing, severity: critical }
+            exp_annotations:
+              summary: The planner fails, or makes no progress on a queue. See 'mergeq status'.
+
   - name: ci_run_stuck
     interval: 1m
     input_series:

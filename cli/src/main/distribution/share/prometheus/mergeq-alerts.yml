@@ -95,6 +95,14 @@ groups:
         annotations:
           summary: The CI system accepts or starts no jobs. See 'mergeq status'.
 
+      - alert: MergeqPlannerStalled
+        expr: max by (job) (mergeq_problem{kind="queue_stalled"}) == 1
+        for: 2m
+        labels:
+          severity: critical
+        annotations:
+          summary: The planner fails, or makes no progress on a queue. See 'mergeq status'.
+
       - alert: MergeqCiRunStuck
         expr: max by (job) (mergeq_problem{kind="ci_run_stuck"}) == 1
         for: 2m

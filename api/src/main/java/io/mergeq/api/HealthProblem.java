@@ -25,6 +25,12 @@ public record HealthProblem(
         WORKER_CANNOT_FETCH,
         WORKER_DISK_FULL,
         CI_RUN_STUCK,
-        NOTIFICATIONS_FAILING
+        NOTIFICATIONS_FAILING,
+        QUEUE_STALLED;
+
+        /** Returns whether a client of release 0.6, which fails on any other kind, can read this one. New kinds go last. */
+        public boolean isKnownToRelease06() {
+            return compareTo(NOTIFICATIONS_FAILING) <= 0;
+        }
     }
 }

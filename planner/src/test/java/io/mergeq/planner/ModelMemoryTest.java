@@ -14,6 +14,7 @@ import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.QueueSettings;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.cluster.ClusterPlanner;
+import io.mergeq.planner.progress.PlannerListener;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,7 +116,10 @@ class ModelMemoryTest {
     private Planner createPlanner(QueueView queue) {
         return createsModels
                 ? ClusterPlanner.createQueuePlanner(
-                        queue, Policy.DEFAULT.createPlanner(queue, List.of(), memory), List.of())
+                        queue,
+                        outcomes -> Policy.DEFAULT.createPlanner(queue, outcomes, memory),
+                        List::of,
+                        PlannerListener.STRICT)
                 : Policy.NO_SPECULATION.createPlanner(queue, List.of());
     }
 

@@ -23,6 +23,7 @@ import io.mergeq.core.model.Submission;
 import io.mergeq.core.state.ClusterView;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.cluster.ClusterPlanner;
+import io.mergeq.planner.progress.PlannerListener;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -69,7 +70,8 @@ public final class PlannedCluster {
     }
 
     public static Planner createPlanner(Policy policy, QueueView queue) {
-        return ClusterPlanner.createQueuePlanner(queue, policy.createPlanner(queue, List.of()), List.of());
+        return ClusterPlanner.createQueuePlanner(
+                queue, outcomes -> policy.createPlanner(queue, outcomes), List::of, PlannerListener.STRICT);
     }
 
     /** Rebuilds the planner from replicated state, as a restarted coordinator does. */

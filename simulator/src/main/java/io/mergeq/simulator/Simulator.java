@@ -23,6 +23,7 @@ import io.mergeq.core.state.QueueView;
 import io.mergeq.loop.VirtualEventLoop;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.cluster.ClusterPlanner;
+import io.mergeq.planner.progress.PlannerListener;
 import io.mergeq.simulator.metrics.Metrics;
 import io.mergeq.simulator.metrics.MetricsCollector;
 import io.mergeq.simulator.workload.Workload;
@@ -87,8 +88,16 @@ public final class Simulator {
         this.setup = setup;
         this.farm = workload.header().createFarm(setup.mainlineCheckS());
         this.metrics = new MetricsCollector(workload);
+        PlannerListener activationCounter = new PlannerListener() {
+            @Override
+            public void observeActivation(QueueName queue, String message) {
+                metrics.recordGuardActivation();
+            }
+        };
         this.planner = decorator.apply(new ClusterPlanner(
-                cluster, view -> ClusterPlanner.createQueuePlanner(view, createPlanner.apply(view), List.of())));
+                cluster,
+                view -> ClusterPlanner.createQueuePlanner(
+                        view, outcomes -> createPlanner.apply(view), List::of, activationCounter)));
         this.listener = listener;
     }
 

@@ -124,6 +124,7 @@ final class HttpTransport {
         connection.setReadTimeout(timeoutMs);
         connection.setInstanceFollowRedirects(false);
         connection.setRequestMethod(request.method());
+        connection.setRequestProperty("User-Agent", "mergeq");
         connection.setRequestProperty("Authorization", "Bearer " + token);
         return connection;
     }

@@ -176,7 +176,7 @@ public final class QueueReplica {
         return Objects.requireNonNull(readReplica);
     }
 
-    PlannerReplica getPlanner() {
+    public PlannerReplica getPlanner() {
         return planner;
     }
 

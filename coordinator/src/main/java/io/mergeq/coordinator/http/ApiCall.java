@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.http;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
@@ -157,6 +158,11 @@ final class ApiCall {
     /** Returns the query parameter {@code limit}. */
     int getPageSize(int defaultSize, int maxSize) {
         return (int) getLongParameter("limit", defaultSize, 1, maxSize);
+    }
+
+    /** Returns whether the caller may be a client of release 0.6 or earlier, which sends the JDK's default user agent. */
+    boolean isFromOldClient() {
+        return Strings.nullToEmpty(context.userAgent()).startsWith("Java/");
     }
 
     long getLongHeader(String name, long defaultValue, long minimum, long maximum) {

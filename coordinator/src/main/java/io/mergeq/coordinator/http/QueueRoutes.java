@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
 record QueueRoutes(
         QueueService service, QueueAccess access, ReadExecutor reads, QueueMonitor monitor, ClusterHealth health) {
 
-    private record Subject(QueueSelection selection, int readableCount) {}
+    private record Subject(QueueSelection selection, int readableCount, boolean isOldClient) {}
 
     void registerRoutes(ApiRouter router) {
         // Only the state thread has the event cursor that belongs to a state.
@@ -55,7 +55,7 @@ record QueueRoutes(
     }
 
     private Subject createSubject(ApiCall call, QueueSelection selection) {
-        return new Subject(selection, access.countReadableQueues(call));
+        return new Subject(selection, access.countReadableQueues(call), call.isFromOldClient());
     }
 
     private ClusterStatus readClusterStatus() {
@@ -121,6 +121,8 @@ record QueueRoutes(
                         .orElse(null),
                 health.listProblems().stream()
                         .filter(problem -> problem.queue() == null || names.contains(problem.queue()))
+                        .filter(problem ->
+                                !subject.isOldClient() || problem.kind().isKnownToRelease06())
                         .toList(),
                 service.getHistory()
                         .getEventCursors()

@@ -14,11 +14,13 @@ import io.mergeq.planner.ModelMemory;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
 import io.mergeq.planner.cluster.ClusterPlanner;
+import io.mergeq.planner.progress.RebuildingPlanner;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -36,6 +38,7 @@ public final class PlannerReplica {
     private final RebuildingPlanner planner;
     private final StoreFollower follower;
     private final PlannerMetrics metrics;
+    private final PlannerHealth health;
     private volatile @Nullable PlanningLoop planning;
     private int observedRulesVersion;
 
@@ -43,12 +46,13 @@ public final class PlannerReplica {
     public PlannerReplica(EventLoop plannerLoop, QueueStore store, Policy policy) {
         this.plannerLoop = plannerLoop;
         this.queue = new QueueCopy(store.getHistory());
-        this.planner = new RebuildingPlanner(() -> createPlanner(policy));
+        this.health = new PlannerHealth(plannerLoop::getNowMs);
+        this.planner = new RebuildingPlanner(() -> createPlanner(policy), health::observeClusterFailure);
         this.follower = new StoreFollower(plannerLoop, store, queue, this::observeTransition, () -> {
             planner.rebuildPlanner();
             requestRound();
         });
-        this.metrics = new PlannerMetrics(follower::getLagMs);
+        this.metrics = new PlannerMetrics(follower::getLagMs, health);
     }
 
     public StoreFollower getFollower() {
@@ -68,13 +72,23 @@ public final class PlannerReplica {
             planning = rounds;
             rounds.requestRound();
         });
-        return () -> plannerLoop.execute(rounds::stop);
+        return () -> plannerLoop.execute(() -> {
+            rounds.stop();
+            health.clearProblems();
+        });
     }
 
     /** Returns how far the planner is behind the log, or how long its rounds take if that is longer. Any thread may call it. */
     public long getDelayMs() {
         PlanningLoop rounds = planning;
         return Math.max(follower.getLagMs(), rounds == null ? 0 : rounds.getDelayMs());
+    }
+
+    /** Returns a clause that says why the planner has stalled {@code view}, if it has. Any thread may call it. */
+    public Optional<String> findProblem(QueueView view) {
+        return view.countPendingAndHeldChanges() == 0
+                ? Optional.empty()
+                : health.findProblem(view.getName(), getDelayMs());
     }
 
     public MeterBinder getMetrics() {
@@ -89,11 +103,11 @@ public final class PlannerReplica {
             List<ChangeOutcome> outcomes =
                     Objects.requireNonNullElse(outcomesByQueue.remove(view.getName()), List.of());
             Queue<List<ChangeOutcome>> unusedOutcomes = new ArrayDeque<>(List.of(outcomes));
-            return new RebuildingPlanner(() -> {
-                List<ChangeOutcome> recent =
-                        unusedOutcomes.isEmpty() ? readRecentOutcomes(view) : unusedOutcomes.remove();
-                return ClusterPlanner.createQueuePlanner(view, policy.createPlanner(view, recent, memory), recent);
-            });
+            return ClusterPlanner.createQueuePlanner(
+                    view,
+                    recent -> policy.createPlanner(view, recent, memory),
+                    () -> unusedOutcomes.isEmpty() ? readRecentOutcomes(view) : unusedOutcomes.remove(),
+                    health);
         });
     }
 

@@ -270,6 +270,11 @@ public final class PendingChange {
         return holdReason == null || holdReason == HoldReason.UNVERIFIED;
     }
 
+    /** Returns whether the change has been a member of any build, whatever its result. */
+    public boolean hasHadBuild() {
+        return fundedBuildCount > 0;
+    }
+
     public boolean isUrgent() {
         return urgent;
     }

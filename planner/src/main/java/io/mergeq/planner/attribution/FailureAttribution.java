@@ -89,8 +89,15 @@ public final class FailureAttribution {
         return monitor == null
                 ? policyCommands
                 : policyCommands.stream()
-                        .filter(command -> !monitor.interruptsTrial(command))
+                        .filter(command -> !monitor.interruptsTrial(command) && !preemptsCheck(command))
                         .toList();
+    }
+
+    private boolean preemptsCheck(Command command) {
+        Build build = command instanceof Command.PreemptBuild preemption
+                ? queue.getLedger().findChargedBuild(preemption.build())
+                : null;
+        return build != null && build.isCheck();
     }
 
     boolean isSlotAwaited() {

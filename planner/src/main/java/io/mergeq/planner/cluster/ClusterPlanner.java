@@ -11,13 +11,19 @@ import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.attribution.AttributingPlanner;
 import io.mergeq.planner.priority.DeferringPlanner;
+import io.mergeq.planner.progress.PlannerListener;
+import io.mergeq.planner.progress.ProgressGuard;
+import io.mergeq.planner.progress.RebuildingPlanner;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Plans every queue of a cluster, and returns commands that are addressed to their queues. {@link ClusterRound} divides the slots.
@@ -42,9 +48,32 @@ public final class ClusterPlanner implements Planner {
                 .forEach(this::openAccount);
     }
 
-    /** Returns the complete planner of {@code queue}, of which {@code policy} chooses the builds of changes. */
-    public static Planner createQueuePlanner(QueueView queue, Planner policy, List<ChangeOutcome> recentOutcomes) {
-        return new DeferringPlanner(queue, new AttributingPlanner(queue, policy, recentOutcomes));
+    /**
+     * Returns the complete planner of {@code queue}. Its policy, which chooses the builds of changes, is rebuilt separately,
+     * so that failures still get their verdicts while it throws.
+     *
+     * @param policyFactory creates the policy from the recent outcomes
+     * @param outcomeReader returns the queue's latest final changes, oldest first
+     */
+    public static Planner createQueuePlanner(
+            QueueView queue,
+            Function<List<ChangeOutcome>, Planner> policyFactory,
+            Supplier<List<ChangeOutcome>> outcomeReader,
+            PlannerListener listener) {
+        return new ProgressGuard(
+                queue,
+                listener,
+                failureListener -> new RebuildingPlanner(
+                        () -> {
+                            List<ChangeOutcome> outcomes = outcomeReader.get();
+                            Queue<List<ChangeOutcome>> unusedOutcomes = new ArrayDeque<>(List.of(outcomes));
+                            Planner policy = new RebuildingPlanner(
+                                    () -> policyFactory.apply(
+                                            unusedOutcomes.isEmpty() ? outcomeReader.get() : unusedOutcomes.remove()),
+                                    failureListener);
+                            return new DeferringPlanner(queue, new AttributingPlanner(queue, policy, outcomes));
+                        },
+                        failureListener));
     }
 
     @Override

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param failP95Min the 95th percentile of the time from submission to failure
  * @param falseRejections the failed changes that have no active defect on the mainline and whose parent, if any, landed
  * @param intermittentLanded the landed changes that have an intermittent defect
+ * @param guardActivations the changes for which the progress guard had to overrule the policy
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 @JsonInclude(JsonInclude.Include.ALWAYS)
@@ -38,7 +39,8 @@ public record Metrics(
         int intermittentLanded,
         double buildsPerChange,
         double buildMinutesPerChange,
-        int maxActiveBuilds) {
+        int maxActiveBuilds,
+        int guardActivations) {
 
     /** Returns the median of each metric over {@code runs}, which must not be empty. Counts are rounded up. */
     public static Metrics computeMedians(List<Metrics> runs) {
@@ -58,7 +60,8 @@ public record Metrics(
                 computeMedianCount(runs, Metrics::intermittentLanded),
                 Objects.requireNonNull(computeMedian(runs, Metrics::buildsPerChange)),
                 Objects.requireNonNull(computeMedian(runs, Metrics::buildMinutesPerChange)),
-                computeMedianCount(runs, Metrics::maxActiveBuilds));
+                computeMedianCount(runs, Metrics::maxActiveBuilds),
+                computeMedianCount(runs, Metrics::guardActivations));
     }
 
     static double roundValue(double value) {

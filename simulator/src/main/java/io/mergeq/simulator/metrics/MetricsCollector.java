@@ -27,6 +27,7 @@ public final class MetricsCollector {
     private long buildCount;
     private int activeBuildCount;
     private int maxActiveBuildCount;
+    private int guardActivationCount;
     private double slotSeconds;
     private double lastBuildEventS;
 
@@ -65,6 +66,10 @@ public final class MetricsCollector {
         outcomes.put(changeId, new Outcome(state, timeS, outcomes.size()));
     }
 
+    public void recordGuardActivation() {
+        guardActivationCount++;
+    }
+
     public Metrics computeMetrics() {
         int changeCount = workload.changes().size();
         double divisor = Math.max(1, changeCount);
@@ -92,7 +97,8 @@ public final class MetricsCollector {
                         .count(),
                 Metrics.roundValue((double) buildCount / divisor),
                 Metrics.roundValue(slotSeconds / 60 / divisor),
-                maxActiveBuildCount);
+                maxActiveBuildCount,
+                guardActivationCount);
     }
 
     private void accumulateSlotTime(double timeS) {

@@ -48,11 +48,11 @@ class MetricsCollectorTest {
     @Test
     void computesMediansOverDefinedValues() {
         List<Metrics> runs = Stream.of(9.0, 1.0, null, 2.0, 4.0)
-                .map(p99 -> new Metrics(5, 5, 0, 0, null, null, p99, null, null, null, null, 0, 0, 1, 1, 1))
+                .map(p99 -> new Metrics(5, 5, 0, 0, null, null, p99, null, null, null, null, 0, 0, 1, 1, 1, 0))
                 .toList();
 
         assertThat(Metrics.computeMedians(runs))
-                .isEqualTo(new Metrics(5, 5, 0, 0, null, null, 3.0, null, null, null, null, 0, 0, 1, 1, 1));
+                .isEqualTo(new Metrics(5, 5, 0, 0, null, null, 3.0, null, null, null, null, 0, 0, 1, 1, 1, 0));
     }
 
     @ParameterizedTest

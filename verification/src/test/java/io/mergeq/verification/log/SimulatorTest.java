@@ -71,9 +71,10 @@ class SimulatorTest {
 
         // The check after the first failure of change a ends at 1,210 s, and the only build of change b at 1,310 s.
         assertThat(runPolicy(workload, Policy.NO_SPECULATION, new ArrayList<>()))
-                .isEqualTo(new Metrics(2, 1, 1, 0, 20.83, 20.83, 20.83, null, 20.83, 20.83, 20.17, 0, 0, 2, 11.75, 2));
+                .isEqualTo(
+                        new Metrics(2, 1, 1, 0, 20.83, 20.83, 20.83, null, 20.83, 20.83, 20.17, 0, 0, 2, 11.75, 2, 0));
         assertThat(Oracle.runWorkload(workload))
-                .isEqualTo(new Metrics(2, 1, 1, 0, 1.67, 1.67, 1.67, null, 1.67, 1.67, 1.67, 0, 0, 1, 1.67, 2));
+                .isEqualTo(new Metrics(2, 1, 1, 0, 1.67, 1.67, 1.67, null, 1.67, 1.67, 1.67, 0, 0, 1, 1.67, 2, 0));
     }
 
     @Test
@@ -119,17 +120,30 @@ class SimulatorTest {
         AtomicLong lastRoundAtMs = new AtomicLong();
         Command probe = new Command.FundBuild(new ChangeId("a"), BuildKind.PROBE, List.of());
 
-        assertThatThrownBy(() -> Simulator.runWorkload(
-                        workload, queue -> new FixedPlanner(List.of(), nowMs -> {}, () -> Long.MAX_VALUE)))
+        assertThatThrownBy(() -> runUnguarded(workload, new FixedPlanner(List.of(), nowMs -> {}, () -> Long.MAX_VALUE)))
                 .isInstanceOf(QueueStalledException.class)
                 .hasMessageContaining("(oldest: a): no build is running");
-        assertThatThrownBy(() -> Simulator.runWorkload(
-                        workload,
-                        queue -> new FixedPlanner(List.of(), lastRoundAtMs::set, () -> lastRoundAtMs.get() + 1000)))
+        assertThatThrownBy(() -> runUnguarded(
+                        workload, new FixedPlanner(List.of(), lastRoundAtMs::set, () -> lastRoundAtMs.get() + 1000)))
                 .hasMessageContaining("no change became final");
-        assertThatThrownBy(() -> Simulator.runWorkload(
-                        workload, queue -> new FixedPlanner(List.of(probe), nowMs -> {}, () -> Long.MAX_VALUE)))
+        assertThatThrownBy(() ->
+                        runUnguarded(workload, new FixedPlanner(List.of(probe), nowMs -> {}, () -> Long.MAX_VALUE)))
                 .hasMessageContaining("no change became final");
+    }
+
+    @Test
+    void countsActivationsOfTheProgressGuard() {
+        Metrics metrics = Simulator.runWorkload(
+                createWorkload(createChange("a", 0)),
+                queue -> new FixedPlanner(List.of(), nowMs -> {}, () -> Long.MAX_VALUE));
+
+        assertThat(metrics.landed()).isEqualTo(1);
+        assertThat(metrics.guardActivations()).isEqualTo(1);
+    }
+
+    /** Replaces the whole planner, with its progress guard. */
+    private static void runUnguarded(Workload workload, Planner planner) {
+        Simulator.runDecoratedPlanner(workload, queue -> planner, guarded -> planner);
     }
 
     static Metrics runPolicy(Workload workload, Policy policy, List<LogEntry> log) {

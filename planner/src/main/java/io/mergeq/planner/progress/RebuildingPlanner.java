@@ -1,4 +1,4 @@
-package io.mergeq.coordinator.planning;
+package io.mergeq.planner.progress;
 
 import io.mergeq.core.command.Command;
 import io.mergeq.core.event.Transition;
@@ -7,47 +7,48 @@ import io.mergeq.planner.Planner;
 import io.mergeq.planner.SlotAllowance;
 import io.mergeq.planner.SlotDemand;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A planner that is discarded when it throws, and rebuilt from replicated state when it is next needed. Every coordinator
  * passes its planner the same transitions, so a defect in a planner or in its construction would otherwise stop all of
- * them, and again at each replay of the log.
+ * them, and again at each replay of the log. That holds for an {@link Error} too, such as a stack overflow.
  */
-final class RebuildingPlanner implements Planner {
+public final class RebuildingPlanner implements Planner {
     static final long RETRY_DELAY_MS = 1_000;
-    private static final Logger LOGGER = LoggerFactory.getLogger(RebuildingPlanner.class);
 
     private final Supplier<Planner> factory;
+    private final Consumer<Throwable> failureListener;
     private @Nullable Planner delegate;
     private @Nullable SlotAllowance allowance;
+    private boolean isSlotAwaited;
     private SlotDemand demand = SlotDemand.NONE;
     private long nextRoundAtMs = Long.MAX_VALUE;
+    private long retryAtMs = Long.MIN_VALUE;
 
-    RebuildingPlanner(Supplier<Planner> factory) {
+    public RebuildingPlanner(Supplier<Planner> factory, Consumer<Throwable> failureListener) {
         this.factory = factory;
+        this.failureListener = failureListener;
         rebuildPlanner();
     }
 
-    void rebuildPlanner() {
+    public void rebuildPlanner() {
         try {
             delegate = factory.get();
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             discardPlanner(e);
         }
     }
 
     @Override
     public void observeTransition(Transition transition) {
-
         try {
             if (delegate != null) {
                 delegate.observeTransition(transition);
             }
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             discardPlanner(e);
         }
     }
@@ -56,7 +57,7 @@ final class RebuildingPlanner implements Planner {
     public boolean prepareRound(long nowMs) {
         try {
             return delegate == null || delegate.prepareRound(nowMs);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             discardPlanner(e);
             return true;
         }
@@ -64,19 +65,24 @@ final class RebuildingPlanner implements Planner {
 
     @Override
     public List<Command> planRound(long nowMs) {
+        if (delegate == null && nowMs < retryAtMs) {
+            return List.of();
+        }
         try {
             Planner planner = getOrCreatePlanner();
             if (allowance != null) {
                 planner.setAllowance(allowance);
             }
+            planner.setSlotAwaited(isSlotAwaited);
             List<Command> commands = planner.planRound(nowMs);
             demand = planner.getDemand();
             nextRoundAtMs = planner.getNextRoundAtMs();
             return commands;
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             discardPlanner(e);
             demand = SlotDemand.NONE;
-            nextRoundAtMs = nowMs + RETRY_DELAY_MS;
+            retryAtMs = nowMs + RETRY_DELAY_MS;
+            nextRoundAtMs = retryAtMs;
             return List.of();
         }
     }
@@ -84,6 +90,17 @@ final class RebuildingPlanner implements Planner {
     @Override
     public void setAllowance(SlotAllowance allowance) {
         this.allowance = allowance;
+    }
+
+    @Override
+    public void setSlotAwaited(boolean isSlotAwaited) {
+        this.isSlotAwaited = isSlotAwaited;
+    }
+
+    /** The holds of a discarded policy remain for its successor. */
+    @Override
+    public boolean verifiesChanges() {
+        return delegate == null || delegate.verifiesChanges();
     }
 
     @Override
@@ -109,8 +126,8 @@ final class RebuildingPlanner implements Planner {
         return delegate;
     }
 
-    private void discardPlanner(RuntimeException cause) {
-        LOGGER.error("The planner failed, and will be rebuilt from replicated state", cause);
+    private void discardPlanner(Throwable cause) {
         delegate = null;
+        failureListener.accept(cause);
     }
 }

@@ -1,4 +1,4 @@
-package io.mergeq.coordinator.planning;
+package io.mergeq.planner.progress;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,7 +18,7 @@ class RebuildingPlannerTest {
 
     private Set<String> failingOperations = Set.of();
     private int creationCount;
-    private final RebuildingPlanner planner = new RebuildingPlanner(FailingPlanner::new);
+    private final RebuildingPlanner planner = new RebuildingPlanner(FailingPlanner::new, cause -> {});
 
     @Test
     void failedRoundIsRetriedWithANewPlanner() {
