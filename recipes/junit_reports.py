@@ -16,6 +16,8 @@ from pathlib import Path
 from typing import NamedTuple
 from xml.etree import ElementTree
 
+from configured_command import is_whole_command
+
 FAILURE_ELEMENTS = {"failure", "error", "rerunFailure", "rerunError"}
 OTHER_OUTCOME_ELEMENTS = {"flakyFailure", "flakyError", "skipped"}
 NAME_CONTROL_CHARACTER = re.compile("[\x00-\x1f\x7f-\x9f\u2028\u2029]")
@@ -140,11 +142,6 @@ def find_report_directory() -> Path | None:
 
 def needs_reports() -> bool:
     return bool(find_report_directory() or read_quarantines())
-
-
-def is_whole_command() -> bool:
-    """Returns whether the shell that runs only one program has started this process, or has been replaced by it."""
-    return os.environ.get("MERGEQ_COMMAND_PID") in (str(os.getpid()), str(os.getppid()))
 
 
 def report_target(name: str, reports: Iterable[Path] = (), *, has_passed: bool) -> None:

@@ -17,6 +17,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import NamedTuple
 
+from configured_command import is_whole_command
 from graph_inputs import Inputs, convert_patterns, is_accepted
 
 # Matches a.c:12, A.java:[12,3] and a.ts(12,3).
@@ -108,6 +109,9 @@ def list_ignored_paths() -> list[str]:
 
 def format_inputs(inputs: Inputs) -> dict[str, list[str]]:
     """Adds the inputs of every recipe, among them its own scripts if the repository has those."""
+    if not is_whole_command():
+        # Another step of the command may read any file.
+        return {"contents": ["**"], "names": ["**"]}
     scripts = [Path(__file__).resolve().parent / "**" / "*.py", Path(sys.argv[0]).resolve()]
     return {
         "contents": sorted(convert_patterns([*inputs.contents, *scripts, IGNORED_PATHS_FILE, ".gitmodules"])),

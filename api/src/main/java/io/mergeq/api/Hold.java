@@ -7,7 +7,7 @@ public enum Hold {
     MAINLINE_REWRITTEN("the mainline was rewritten"),
     REWRITE_CONFLICT("it conflicts with the rewritten mainline"),
     PARENT_HELD("its parent is held"),
-    GRAPH_EXTENDED("a direct push extended the build graph"),
+    GRAPH_EXTENDED("the target graph gained a dependency after its submission"),
     SUSPECTED("it probably causes failed builds, and must not delay other changes until that is proven"),
     PREREQUISITE_HELD("its builds fail, and it may need an earlier change that is held"),
     UNCONFIRMED("a restore or a recovery may have lost its cancellation"),

@@ -29,7 +29,7 @@ public final class SecretMask {
     private final Pattern secrets;
 
     /** Takes the elements of {@code SandboxConfig.variables}, and the command's environment, which has their values. */
-    SecretMask(List<String> configuredVariables, Map<String, String> environment) {
+    public SecretMask(List<String> configuredVariables, Map<String, String> environment) {
         for (String variable : configuredVariables) {
             String name = variable.split("=", 2)[0];
             environment

@@ -51,7 +51,7 @@ final class ReportText {
         return truncateText(message, TestResult.MAX_MESSAGE_LENGTH);
     }
 
-    private static String truncateText(String text, int maxLength) {
+    static String truncateText(String text, int maxLength) {
         if (text.length() <= maxLength) {
             return text;
         }

@@ -2,6 +2,7 @@ package io.mergeq.testreports;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * The result of one target, with the tests of its reports.
@@ -12,6 +13,19 @@ import java.util.Map;
 public record TargetReport(String target, TargetOutcome outcome, List<TestResult> tests) {
     public TargetReport {
         tests = List.copyOf(tests);
+    }
+
+    public TargetReport mapMessages(UnaryOperator<String> mapper) {
+        return new TargetReport(
+                target,
+                outcome,
+                tests.stream()
+                        .map(test -> new TestResult(
+                                test.name(),
+                                test.outcome(),
+                                test.duration(),
+                                ReportText.truncateText(mapper.apply(test.message()), TestResult.MAX_MESSAGE_LENGTH)))
+                        .toList());
     }
 
     /** Returns one report for each key of {@code outcomes}, in their order. */

@@ -177,7 +177,8 @@ final class Operations {
                     "Add a JUnit XML report to an unfinished run on the team's CI",
                     String.class,
                     TestUploadResult.class,
-                    createQuery("target", String.class, "The target to which the report belongs")),
+                    createQuery("target", String.class, "The target to which the report belongs"),
+                    createQuery("messages", Boolean.class, "Whether to keep the failures' messages, unmasked")),
             createGet("/v1/queue", "getQueue", "Summarize a queue", QueueSummary.class, QUEUES),
             createGet(
                     "/v1/queues",

@@ -9,7 +9,6 @@ import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.testreports.InvalidReportException;
 import io.mergeq.testreports.ReportDirectory;
-import io.mergeq.testreports.ReportLimits;
 import io.mergeq.testreports.ReportSummaries;
 import io.mergeq.testreports.TargetReport;
 import java.io.IOException;
@@ -17,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.UnaryOperator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -60,7 +58,7 @@ final class UploadReportsCommand implements Callable<Integer> {
             throw new CommandException(ExitStatus.USAGE_ERROR, directory + " is no directory");
         }
         try {
-            return ReportDirectory.readTargets(directory.toRealPath(), ReportLimits.DEFAULT, UnaryOperator.identity());
+            return new EnvironmentMask(System.getenv()).readMaskedReports(directory.toRealPath());
         } catch (InvalidReportException e) {
             throw new CommandException(ExitStatus.USAGE_ERROR, String.valueOf(e.getMessage()));
         }

@@ -36,9 +36,10 @@ record Command(
     private static final Pattern DISCARDED_ERRORS = Pattern.compile("\\s2>(\\s*+/dev/null|&-)");
     private static final Pattern SYSTEM_DIRECTORY = Pattern.compile("^(/usr(/local)?)?/bin/");
 
-    /** It admits only the placeholder <code>{}</code>, because xargs(1) would replace another in inserted text too. */
+    /** xargs(1) would replace a placeholder in inserted text too, so it must have a character which that text lacks. */
     private static final Pattern XARGS_PREFIX =
-            Pattern.compile("xargs( --(?!replace)\\S*+| -[0rtx]*+([adnsLP] ?\\S++|I ?\\{})?)*+");
+            Pattern.compile("xargs( --(?!replace=)\\S*+| -[0rtx]*+([adnsLP] ?\\S++)?(?= |$)"
+                    + "| (-[0rtx]*+(I ?|i)|--replace=)(?=\\S*[%{}_#+A-Zac-gj-mo-rt-z])[^\\s\\x00]++| -i)*");
 
     enum Kind {
         SIMPLE,

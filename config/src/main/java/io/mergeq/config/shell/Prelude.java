@@ -46,8 +46,17 @@ final class Prelude {
             mergeq_print_source_prefix() { case ${1-/} in */*) ;; *) [ ! -f "$1" ] || echo ./;; esac; };
             mergeq_start_source() {
               local mq_status=$?;
-              [ -f "${1-}" ] && ! command -p grep -Eq '[-.:][[:alnum:]_]* *[(] *[)]|function +[[:alnum:]_]*[-.:]|(^|[;&|[:space:]])(source|[.]) ' -- "$1" || set +o posix;
+              [ -f "${1-}" ] && ! mergeq_needs_bash_mode "$1" || set +o posix;
               return "$mq_status";
+            };
+            mergeq_start_eval() {
+              local mq_status=$?;
+              mergeq_words=("${@:2}");
+              ! mergeq_needs_bash_mode - <<<"$*" || set +o posix;
+              return "$mq_status";
+            };
+            mergeq_needs_bash_mode() {
+              command -p grep -Eq '[-.:][[:alnum:]_]* *[(] *[)]|function +[[:alnum:]_]*[-.:]|(^|[;&|[:space:]])(source|[.]) ' -- "$1";
             };
             mergeq_end_source() { local mq_status=$?; set -o posix; return "$mq_status"; };
             mergeq_report_failure() {

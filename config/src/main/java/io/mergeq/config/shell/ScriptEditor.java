@@ -255,6 +255,12 @@ final class ScriptEditor {
                     command.end(),
                     "{ mergeq_start_source " + operand + " && :; ",
                     "; mergeq_end_source; }");
+        } else if (evaluatesOnlyOutput(command)) {
+            wrapRange(
+                    command.start(),
+                    command.end(),
+                    "{ mergeq_start_eval ",
+                    " && :; eval \"${mergeq_words[@]}\"; mergeq_end_source; }");
         } else if (command.kind() == Command.Kind.FUNCTION_DEFINITION
                 && !Functions.getName(command).matches("\\w+")) {
             wrapRange(command.start(), command.end(), "{ set +o posix; ", "; set -o posix; }");
@@ -270,6 +276,16 @@ final class ScriptEditor {
         if (endsShell) {
             wrapRange(command.start(), command.end(), "{ ", Prelude.EXIT + "; }");
         }
+    }
+
+    /** Returns whether {@code command} is {@code eval "$(PROGRAM)"}, whose text counts as a sourced file. */
+    private static boolean evaluatesOnlyOutput(Command command) {
+        List<Word> words = command.words();
+        return command.hasName("eval")
+                && words.size() == 2
+                && words.get(1).isCommandOutput()
+                && words.get(0).start() == command.start()
+                && words.get(1).getEnd() == command.end();
     }
 
     /** POSIX mode does not search the working directory for a sourced file. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -20,6 +21,8 @@ public final class ShellScript {
     private static final int MAX_SCRIPT_BYTES = 120 << 10;
 
     private static final int MAX_FUNCTION_COUNT = 100;
+
+    private static final Pattern LAUNCHER = Pattern.compile("(.*/)?(exec|env|sh|bash|python[\\d.]*)|\\w+=.*");
 
     private ShellScript() {}
 
@@ -52,16 +55,31 @@ public final class ShellScript {
 
     /** Returns whether {@code command} only starts one program, so that no failure can make its shell omit a step. */
     public static boolean runsOneProgram(String command) {
+        return findOnlyProgram(command).isPresent();
+    }
+
+    /** Returns the prefix of a script from which a recipe learns whether it is the whole {@code command}. */
+    public static String formatProgramExport(String command) {
+        return "export MERGEQ_COMMAND_PROGRAM=" + findOnlyProgram(command).orElse("") + "; ";
+    }
+
+    /** Returns the source text of the word that names the program, or the script of an interpreter. */
+    private static Optional<String> findOnlyProgram(String command) {
+        String text = normalizeLines(command);
+        List<Command> commands;
         try {
-            List<Command> commands = Statement.streamCommands(ShellParser.parseScript(normalizeLines(command)))
-                    .toList();
-            return commands.size() == 1
-                    && commands.get(0).kind() == Command.Kind.SIMPLE
-                    && commands.get(0).nestedScript().isEmpty()
-                    && !commands.get(0).hasName(".", "source", "eval");
+            commands =
+                    Statement.streamAllCommands(ShellParser.parseScript(text)).toList();
         } catch (IllegalArgumentException e) {
-            return false;
+            return Optional.empty();
         }
+        if (commands.size() != 1 || commands.get(0).hasName("", ".", "source", "eval")) {
+            return Optional.empty();
+        }
+        return commands.get(0).words().stream()
+                .filter(word -> !LAUNCHER.matcher(word.value()).matches())
+                .findFirst()
+                .map(word -> text.substring(word.start(), word.getEnd()));
     }
 
     private static String normalizeLines(String command) {

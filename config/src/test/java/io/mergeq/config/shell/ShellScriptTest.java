@@ -3,7 +3,6 @@ package io.mergeq.config.shell;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.nio.file.Files;
@@ -504,6 +503,16 @@ class ShellScriptTest {
             test "$(ls | xargs grep -q FIXME; echo $?)" = 0 @ false
             test -z "$(grep -q FIXME outer.sh; if [ $? != 0 ]; then echo missing; fi)" @ false
             test -z "$(grep FIXME outer.sh; true || echo $?)" @ true
+            test -z "$(ls | xargs -I% grep -l FIXME %)" @ true
+            test -z "$(ls | xargs -r -I FILE grep -l FIXME FILE)" @ true
+            test -z "$(ls | xargs -I% grep -l source %)" @ false
+            test -z "$(echo absent | xargs -I% grep -l FIXME %)" @ false
+            eval "$(cat functions.sh)"; run-tests @ true
+            eval "$(cat functions.sh)"; run-tests false; true @ false
+            eval "$(cat functions.sh; echo false; echo true)" @ false
+            eval "$(cat absent.sh)"; true @ false
+            eval "$(cat arithmetic.sh)" @ false
+            eval "$(echo false)" || true @ true
             """)
     void runsCommonIdiom(String command, boolean expectedToPass, @TempDir Path directory) throws Exception {
         Files.writeString(directory.resolve("functions.sh"), "run-tests() { ${1-true}; }\nfunction run-lint { :; }\n");
@@ -511,19 +520,6 @@ class ShellScriptTest {
         Files.writeString(directory.resolve("arithmetic.sh"), "echo $((1/0))\ntrue\n");
 
         assertThat(runCommand("cd " + directory + "\n" + command) == 0).isEqualTo(expectedToPass);
-    }
-
-    /** Open bugs: see journal/bugs/field-commands-common-idioms.md. */
-    @ParameterizedTest
-    @ValueSource(strings = {"test -z \"$(ls | xargs -I% grep -l FIXME %)\"", "eval \"$(cat functions.sh)\"; run-tests"})
-    void runsRareIdiom(String command, @TempDir Path directory) throws Exception {
-        Files.writeString(directory.resolve("functions.sh"), "run-tests() { true; }\n");
-
-        int exitStatus = runCommand("cd " + directory + "\n" + command);
-
-        assertThatThrownBy(() -> assertThat(exitStatus).isZero())
-                .as("expected to fail")
-                .isInstanceOf(AssertionError.class);
     }
 
     @Test

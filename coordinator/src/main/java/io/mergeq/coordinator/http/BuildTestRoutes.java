@@ -49,7 +49,7 @@ final class BuildTestRoutes {
     void registerRoutes(ApiRouter router) {
         router.addGet("/v1/builds/{id}/tests", this::readTests);
         router.addUpload("/v1/builds/{id}/tests", this::uploadTests);
-        router.addUpload("/v1/builds/{id}/test-reports", this::uploadXml, "target");
+        router.addUpload("/v1/builds/{id}/test-reports", this::uploadXml, "target", "messages");
     }
 
     private BuildTests readTests(ApiCall call) {
@@ -82,7 +82,13 @@ final class BuildTestRoutes {
             TextChecks.checkLine("target", target, ApiLimits.MAX_TARGET_LENGTH);
         }
         byte[] body = call.readRawBody();
-        return addReports(run, () -> List.of(parseReport(Objects.toString(target, ""), body)), 0);
+        // A message can have the CI's secrets, which no coordinator knows.
+        boolean keepsMessages = "true".equals(call.findParameter("messages"));
+        return addReports(
+                run,
+                () -> List.of(parseReport(Objects.toString(target, ""), body)
+                        .mapMessages(message -> keepsMessages ? message : "")),
+                0);
     }
 
     private static TargetReport parseReport(String target, byte[] body) {

@@ -93,8 +93,10 @@ final class TestRanking {
                 }
             } else if (targets.isEmpty() || TargetSet.intersectsSorted(targets, build.run.targets())) {
                 runCount++;
-                flakes.addAll(selectFlakes(series));
-                series.clear();
+                if (build.run.provesPass(targets)) {
+                    flakes.addAll(selectFlakes(series));
+                    series.clear();
+                }
             }
         }
         flakes.addAll(selectFlakes(series));

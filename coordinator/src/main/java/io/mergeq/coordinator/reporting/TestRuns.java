@@ -4,6 +4,8 @@ import io.mergeq.core.model.BuildRecord;
 import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.ChangeOutcome;
 import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.TargetSet;
+import io.mergeq.core.model.TestResults;
 import io.mergeq.core.model.Verdict;
 import io.mergeq.planner.verdict.Flakes;
 import java.util.ArrayList;
@@ -23,6 +25,8 @@ record TestRuns(String change, long acceptedAtMs, long resolvedAtMs, long passed
      *
      * @param targets the first of those that it ran, sorted
      * @param failureCount the number of its failures, including those that {@code failures} omits
+     * @param listedTargets those of {@code targets} whose failures are all in {@code failures}. A failed build omits the tolerated
+     *     failures of its passed targets
      */
     record Run(
             long fundedAtMs,
@@ -31,7 +35,15 @@ record TestRuns(String change, long acceptedAtMs, long resolvedAtMs, long passed
             boolean hasPassed,
             List<String> targets,
             List<Failure> failures,
-            int failureCount) {}
+            int failureCount,
+            List<String> listedTargets) {
+        /** Returns whether a test of {@code testTargets}, or of any target if that is empty, has passed unless it is in {@code failures}. */
+        boolean provesPass(List<String> testTargets) {
+            return testTargets.isEmpty()
+                    ? hasPassed && !listedTargets.isEmpty()
+                    : TargetSet.intersectsSorted(testTargets, listedTargets);
+        }
+    }
 
     /** What the outcome of a change shows about one failure of a test. */
     enum Cause {
@@ -57,17 +69,21 @@ record TestRuns(String change, long acceptedAtMs, long resolvedAtMs, long passed
                     failures.add(new Failure(test.name(), test.target(), classifyFailure(build, test, outcome)));
                 }
             }
-            List<String> targets = Flakes.listExecutedTargets(build, outcome);
+            List<String> allTargets = Flakes.listExecutedTargets(build, outcome);
+            List<String> targets = allTargets.size() > OutcomeDigest.MAX_TARGETS
+                    ? List.copyOf(allTargets.subList(0, OutcomeDigest.MAX_TARGETS))
+                    : allTargets;
+            boolean isTruncated =
+                    characterCount > MAX_FAILURE_CHARACTERS || tests.size() >= TestResults.MAX_FAILED_TEST_COUNT;
             runs.add(new Run(
                     build.spec().fundedAtMs(),
                     outcome.getEndMs(build),
                     outcome.computeSlotTimeMs(build),
                     build.result() == BuildResult.PASSED,
-                    targets.size() > OutcomeDigest.MAX_TARGETS
-                            ? List.copyOf(targets.subList(0, OutcomeDigest.MAX_TARGETS))
-                            : targets,
+                    targets,
                     List.copyOf(failures),
-                    tests.size()));
+                    tests.size(),
+                    isTruncated && !tests.isEmpty() ? List.of() : selectListedTargets(build, targets)));
         }
         long passedAtMs = outcome.builds().stream()
                 .filter(build -> outcome.verdict() instanceof Verdict.Landed landed
@@ -81,6 +97,15 @@ record TestRuns(String change, long acceptedAtMs, long resolvedAtMs, long passed
                 outcome.resolvedAtMs(),
                 passedAtMs,
                 List.copyOf(runs));
+    }
+
+    private static List<String> selectListedTargets(BuildRecord build, List<String> targets) {
+        if (build.result() == BuildResult.PASSED) {
+            return targets;
+        }
+        return build.getTestResults().listsAllFailures()
+                ? targets.stream().filter(build.failedTargets()::contains).toList()
+                : List.of();
     }
 
     private static Cause classifyFailure(BuildRecord build, FailedTest test, ChangeOutcome outcome) {

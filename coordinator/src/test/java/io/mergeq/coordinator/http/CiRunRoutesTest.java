@@ -157,9 +157,24 @@ class CiRunRoutesTest {
         }
     }
 
+    @Test
+    void rawUploadLosesItsMessagesByDefault() throws Exception {
+        assertThat(uploadXml("ci", "b2", FAILURE_REPORT, "").statusCode()).isEqualTo(200);
+
+        assertThat(server.client.getBuildTests("b2").tests())
+                .containsExactly(new BuildTests.Test("x", "Cart#adds", BuildTests.TestResult.FAILED, 0, null));
+        assertThat(server.client.getChange("a").toString())
+                .contains("Cart#adds")
+                .doesNotContain("<b>3</b>");
+    }
+
     private HttpResponse<String> uploadXml(String user, String run, String xml) throws Exception {
+        return uploadXml(user, run, xml, "&messages=true");
+    }
+
+    private HttpResponse<String> uploadXml(String user, String run, String xml, String parameters) throws Exception {
         return ServerFixture.HTTP.send(
-                server.createBuilder("/v1/builds/" + run + "/test-reports?target=x", user)
+                server.createBuilder("/v1/builds/" + run + "/test-reports?target=x" + parameters, user)
                         .POST(HttpRequest.BodyPublishers.ofString(xml))
                         .build(),
                 HttpResponse.BodyHandlers.ofString());

@@ -112,7 +112,7 @@ class OpenApiTest {
         checkExchange("GET /v1/builds/b1/log", "", 404);
         checkExchange("GET /v1/builds/b1/tests", "", 404);
         checkExchange("POST /v1/builds/b1/tests", "{'targets':[],'tests':[{'name':'a','result':'failed'}]}", 404);
-        checkExchange("POST /v1/builds/b1/test-reports?target=x", "<testsuite/>", 404);
+        checkExchange("POST /v1/builds/b1/test-reports?target=x&messages=true", "<testsuite/>", 404);
         checkExchange("POST /v1/changes/a/revert", "{'id':'r','reason':'slow'}", 409);
         checkExchange("POST /v1/branch-submissions", "{'id':'c','ref':'topic'}", 400);
         checkExchange("POST /v1/queue/rollback?control_version=6", "{'remote_commit':'a1','action':'push'}", 400);

@@ -80,6 +80,20 @@ class TestRoutesTest {
     }
 
     @Test
+    void failedBuildThatDoesNotListATestKeepsItsConsecutiveFailures() {
+        server.createClient("admin").getControls().quarantineTest("timing", UNTIL_MS, null);
+        server.client.submitChange(ServerFixture.createRequest("valid", "x"));
+        runBuild("valid", BuildResult.PASSED, "timing");
+        server.client.submitChange(ServerFixture.createRequest("flake", "x"));
+        runBuild("flake", BuildResult.FAILED);
+        runBuild("flake", BuildResult.PASSED, "timing");
+
+        assertThat(server.client.getTestStatistics().quarantines())
+                .map(TestStatistics.Quarantine::consecutiveFailureCount)
+                .containsExactly(2);
+    }
+
+    @Test
     void refusesASubmitterAndANameWithALineBreak() throws IOException {
         ServerFixture.assertErrorCode(
                 ErrorCode.PERMISSION_DENIED,

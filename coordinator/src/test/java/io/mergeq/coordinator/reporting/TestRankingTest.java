@@ -68,12 +68,20 @@ class TestRankingTest {
     }
 
     private Run createPass(String target) {
-        return new Run(timeMs, ++timeMs, 1, true, List.of(target), List.of(), 0);
+        return new Run(timeMs, ++timeMs, 1, true, List.of(target), List.of(), 0, List.of(target));
     }
 
     private Run createFailure(String test, Cause cause, long durationMs) {
         long fundedAtMs = timeMs;
         timeMs += durationMs;
-        return new Run(fundedAtMs, timeMs, durationMs, false, List.of("t"), List.of(new Failure(test, "t", cause)), 1);
+        return new Run(
+                fundedAtMs,
+                timeMs,
+                durationMs,
+                false,
+                List.of("t"),
+                List.of(new Failure(test, "t", cause)),
+                1,
+                List.of("t"));
     }
 }

@@ -12,7 +12,7 @@ public enum HoldReason {
     REWRITE_CONFLICT,
     /** Its stack parent is held. */
     PARENT_HELD,
-    /** A direct push extended the build graph. The change is released at once, and then affects every target. */
+    /** A direct push or a landing extended the build graph. The change is released at once, and then affects every target. */
     GRAPH_EXTENDED,
     /** The planner considers it unsound. It is released once the conflicting changes that preceded it have left the queue. */
     SUSPECTED,

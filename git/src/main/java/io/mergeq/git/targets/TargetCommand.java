@@ -56,7 +56,11 @@ final class TargetCommand {
         this.mirror = mirror;
         this.settings = settings;
         this.command = new CapturedCommand(
-                sandbox, SCRIPT_PREFIX + ShellScript.createScript(settings.text()), MAX_OUTPUT_BYTES + 1);
+                sandbox,
+                SCRIPT_PREFIX
+                        + ShellScript.formatProgramExport(settings.text())
+                        + ShellScript.createScript(settings.text()),
+                MAX_OUTPUT_BYTES + 1);
         this.cache = new SharedCache(settings.directory(), "target-command");
         this.checkouts = new CheckoutPool(mirror, sandbox, directory, ticker);
         this.packs = new TreePacks(mirror, directory.resolveSibling(directory.getFileName() + "-packs"));

@@ -3,6 +3,7 @@ package io.mergeq.git.targets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.mergeq.config.shell.ShellScript;
 import io.mergeq.git.Git;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
@@ -17,6 +18,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Applies seeded edits to a project. Whenever its inputs would let mergeq skip a recipe, the recipe runs anyway and must print the same
@@ -211,10 +214,21 @@ class RecipeInputsIT {
                 && known.graph().findDifferentTargets(document.graph()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"python3 %s targets, false", "sh wrapper.sh, true", "true && %s targets, true"})
+    void everyFileIsAnInputOfACommandThatWrapsARecipe(String command, boolean expectsAllFiles) throws Exception {
+        String recipe = "'" + RECIPES + "/npm.py'";
+        remote.writeFiles(Map.of("package.json", "{}", "wrapper.sh", "exec " + recipe + " targets"));
+
+        runRecipe(command.replace("%s", recipe), writeTree());
+
+        assertThat(readOutput().contains("\"contents\": [\n\"**\"\n]")).isEqualTo(expectsAllFiles);
+    }
+
     /** Runs {@code command} on exactly {@code tree}, which is in the index. */
     private GraphParser.Document runRecipe(String command, String tree) throws Exception {
         git.runCommand("clean", "-ffdxq");
-        assertThat(runShell(command))
+        assertThat(runShell(ShellScript.formatProgramExport(command) + command))
                 .as(Files.readString(directory.resolve("errors")))
                 .isZero();
         return GraphParser.parseDocument("output", readOutput(), new TreePaths(git, tree));

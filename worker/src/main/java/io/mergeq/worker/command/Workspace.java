@@ -253,9 +253,8 @@ final class Workspace {
         FileTrees.deletePaths(getBuildDirectory(), getReportDirectory());
         Files.createDirectories(getReportDirectory());
         Files.createDirectories(getBuildDirectory());
-        // A recipe compares this with its parent process, to find out whether it is the whole command.
-        String prefix = ShellScript.runsOneProgram(command) ? "export MERGEQ_COMMAND_PID=$$; " : "";
-        Files.writeString(getScriptFile(), prefix + ShellScript.createJobScript(command));
+        Files.writeString(
+                getScriptFile(), ShellScript.formatProgramExport(command) + ShellScript.createJobScript(command));
         Files.write(getTargetsFile(), targets);
         Files.write(getQuarantinedTestsFile(), addUnmaskedNames(request.quarantinedTests()));
         Files.createFile(getFailedTargetsFile());

@@ -145,7 +145,7 @@ class TestReportCollectorTest {
     @CsvSource({
         "sh recipe.sh, true",
         "A=1 exec sh recipe.sh, true",
-        "sh exec.sh, true",
+        "sh opt-in.sh, true",
         "sh build.sh, true",
         "sh build.sh; : >>targets.tsv, true",
         "sh recipe.sh && sh lint.sh, false",
@@ -157,14 +157,14 @@ class TestReportCollectorTest {
     void passesOfAFailedBuildAreReusableOnlyIfNoStepWasOmitted(String command, boolean expectsReuse)
             throws IOException {
         String reports = "report passed \"$second\"; report failed \"$first\"; exit 1";
-        String marker = "case ${MERGEQ_COMMAND_PID-} in $$ | $PPID) ;; *) : >partial ;; esac\n";
+        String marker = "[ $MERGEQ_COMMAND_PROGRAM = recipe.sh ] || : >partial\n";
         String mainline = remote.pushToMainline(Map.of(
                 "build.sh",
                 PRELUDE + reports,
                 "recipe.sh",
                 PRELUDE + marker + reports,
-                "exec.sh",
-                "exec sh recipe.sh",
+                "opt-in.sh",
+                "MERGEQ_COMMAND_PROGRAM=recipe.sh sh recipe.sh",
                 "wrapper.sh",
                 "sh recipe.sh && sh lint.sh"));
 
