@@ -119,6 +119,41 @@ class QueuesIT {
     }
 
     @Test
+    void cloneOfUnknownRepositorySubmitsOnlyItsOwnCommit(@TempDir Path directory) throws IOException {
+        TestRemote other = new TestRemote(directory);
+        other.getCloneGit().runCommand("remote", "add", "origin", other.getUrl());
+        other.createBranch("namesake", Map.of("other", "1"));
+        own.createBranch("namesake", Map.of("unfinished", "1"));
+        Path fork = directory.resolve("fork");
+        Path unfetched = directory.resolve("unfetched");
+        new Git(directory).runCommand("clone", own.getUrl(), fork.toString());
+        new Git(fork)
+                .runCommand(
+                        "remote",
+                        "set-url",
+                        "origin",
+                        directory.resolve("alias").toString());
+        new Git(directory).runCommand("clone", "--single-branch", other.getUrl(), unfetched.toString());
+        other.getCloneGit().runCommand("fetch", "origin");
+
+        for (Path clone : List.of(other.getCloneDirectory(), unfetched)) {
+            CommandResult result = runInClone(clone, "submit", "--queue=default", "--ref=namesake");
+            assertThat(result.exitStatus()).isNotZero();
+            assertThat(result.standardError()).contains("no remote of this clone");
+        }
+        runInClone(fork, "submit", "--ref=namesake", "--wait").assertSuccess();
+    }
+
+    @Test
+    void cloneSubmitsToTheQueueOfANewBranchAtOnce() throws IOException {
+        own.createBranch("release/9", Map.of("version", "9"));
+        own.createBranch("first-backport", "release/9", Map.of("first-backport", "1"));
+
+        runInClone(own, "submit", "--queue=release/9", "--ref=first-backport", "--wait")
+                .assertSuccess();
+    }
+
+    @Test
     void backportNeedsItsQueueAndWaitsForPauseOfPattern() throws IOException {
         own.createBranch("backport", "release/1", Map.of("backport", "1"));
         own.createBranch("update", "release/1", Map.of("update", "1"));

@@ -61,6 +61,11 @@ public final class RepositoryUrls {
         return path.substring(path.lastIndexOf('/', path.lastIndexOf('/') - 1) + 1);
     }
 
+    /** Returns the {@linkplain #computeKey key} of {@code url} as an absolute path, against which a relative URL can be resolved. */
+    public static String computePath(String url) {
+        return "/" + CharMatcher.is('/').trimLeadingFrom(computeKey(url.replaceFirst("[?#].*", "")));
+    }
+
     /** Returns a file name that is readable, and differs for any two values of {@code key}. */
     public static String createFileName(String key) {
         String name = key.substring(key.lastIndexOf('/') + 1).replaceAll("[^\\w-]", "_");

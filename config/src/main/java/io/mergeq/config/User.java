@@ -6,7 +6,8 @@ import java.util.Optional;
 /**
  * A named client of the HTTP API.
  *
- * @param repositories what a submitter or a reporter may use: URLs, prefixes of URLs that end with {@code *}, or {@link #OWN_REPOSITORY}
+ * @param repositories what a submitter or a reporter may use: URLs, prefixes of URLs that end with {@code *}, or {@link #OWN_REPOSITORY}.
+ *     An empty list grants nothing
  */
 public record User(String name, Role role, TokenHash tokenHash, List<String> repositories) {
     /** Names the cluster's own repository, which is that of the default queue. */
@@ -33,12 +34,14 @@ public record User(String name, Role role, TokenHash tokenHash, List<String> rep
     }
 
     static User read(YamlSection section) {
-        List<String> repositories = section.findList("repositories", User::parseRepository);
+        List<String> repositories = section.hasField("repositories")
+                ? section.findList("repositories", User::parseRepository)
+                : DEFAULT_REPOSITORIES;
         return new User(
                 section.requireValue("name", Values::parseName),
                 section.requireValue("role", Role::parse),
                 section.requireValue("token_sha256", TokenHash::parse),
-                repositories.isEmpty() ? DEFAULT_REPOSITORIES : repositories);
+                repositories);
     }
 
     YamlDocument toYaml() {

@@ -179,6 +179,11 @@ public final class YamlSection {
                 .toList();
     }
 
+    /** Returns whether the field is present, even without a value. */
+    boolean hasField(String key) {
+        return findNode(key).isPresent();
+    }
+
     /** Returns a list field whose absence has another meaning than an empty list, which is an error. */
     <T> Optional<List<T>> findNonEmptyList(String key, Function<String, T> parser) {
         return findNode(key).map(unused -> requireList(key, parser));

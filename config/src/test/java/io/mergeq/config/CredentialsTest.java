@@ -11,6 +11,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CredentialsTest {
     private final ClusterDefinition cluster =
@@ -68,6 +70,21 @@ class CredentialsTest {
 
         assertThat(credentials.findUser(token.value())).contains(user);
         assertThat(credentials.findUser(cluster.administratorToken().value())).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"repositories: []", "repositories:", "repositories:\n    # - /git/tools.git"})
+    void emptyListOfRepositoriesGrantsNothingAlsoAfterARewrite(String field) throws IOException {
+        Token token = Token.generate();
+        UsersFile.save(
+                usersFile, List.of(new User("mei", Role.SUBMITTER, token.computeHash(), List.of("/git/tools.git"))));
+
+        Files.writeString(usersFile, Files.readString(usersFile).replaceFirst("repositories:\\s+- .*", field));
+
+        User user = credentials.findUser(token.value()).orElseThrow();
+        assertThat(user.repositories()).isEmpty();
+        UsersFile.save(usersFile, List.of(user));
+        assertThat(credentials.findUser(token.value())).contains(user);
     }
 
     @Test

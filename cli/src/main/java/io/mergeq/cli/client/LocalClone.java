@@ -1,6 +1,7 @@
 package io.mergeq.cli.client;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.mergeq.config.RepositoryUrls;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -8,6 +9,9 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -16,6 +20,8 @@ import java.util.stream.Stream;
  * @param urlsByRemote only the paths of the remotes' URLs, which hold no credentials
  */
 record LocalClone(Path directory, Map<String, String> urlsByRemote) {
+    private static final long REMOTE_TIMEOUT_S = 5;
+
     static LocalClone openClone(Path directory) {
         Map<String, String> urls = new LinkedHashMap<>();
         for (String line : runGit(directory, "remote", "--verbose")) {
@@ -56,6 +62,26 @@ record LocalClone(Path directory, Map<String, String> urlsByRemote) {
         return commits.isEmpty() ? List.of() : listBranches(remote, "--contains", commits.get(commits.size() - 1));
     }
 
+    /** Returns the commit that {@code branch} has on a remote, as this clone last saw it. It asks the remotes only about a branch that it lacks. */
+    Optional<String> findPushedCommit(String branch) {
+        if (urlsByRemote.isEmpty()) {
+            return Optional.empty();
+        }
+        String ref = "refs/heads/" + branch;
+        Stream<List<String>> commands = Streams.concat(
+                urlsByRemote.keySet().stream()
+                        .map(remote -> List.of("show-ref", "--verify", getPrefix(remote) + branch)),
+                Stream.of(List.of("show-ref", "--verify", ref)),
+                urlsByRemote.keySet().stream().map(remote -> List.of("ls-remote", "--", remote, ref)));
+        for (List<String> command : commands.toList()) {
+            List<String> lines = runGit(directory, command.toArray(String[]::new));
+            if (!lines.isEmpty()) {
+                return Optional.of(lines.get(0).split("\\s", 2)[0]);
+            }
+        }
+        return Optional.empty();
+    }
+
     private boolean hasRef(String ref) {
         return !runGit(directory, "show-ref", "--verify", ref).isEmpty();
     }
@@ -67,10 +93,18 @@ record LocalClone(Path directory, Map<String, String> urlsByRemote) {
     /** Returns the lines of the output, or none if the command fails. It uses the user's own configuration, such as {@code insteadOf}. */
     private static List<String> runGit(Path directory, String... arguments) {
         try {
-            Process process = new ProcessBuilder(Lists.asList("git", arguments))
+            ProcessBuilder builder = new ProcessBuilder(Lists.asList("git", arguments))
                     .directory(directory.toAbsolutePath().toFile())
-                    .redirectError(ProcessBuilder.Redirect.DISCARD)
-                    .start();
+                    .redirectError(ProcessBuilder.Redirect.DISCARD);
+            builder.environment().put("GIT_TERMINAL_PROMPT", "0");
+            Process process = builder.start();
+            if (arguments[0].equals("ls-remote")) {
+                CompletableFuture.delayedExecutor(REMOTE_TIMEOUT_S, TimeUnit.SECONDS)
+                        .execute(() -> {
+                            process.descendants().forEach(ProcessHandle::destroy);
+                            process.toHandle().destroy();
+                        });
+            }
             List<String> lines = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
                     .toList();

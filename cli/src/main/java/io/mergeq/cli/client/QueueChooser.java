@@ -23,20 +23,36 @@ final class QueueChooser {
 
     private QueueChooser() {}
 
+    /** Unless {@code cloneCommit} is null, the branch must be at it, because no remote of the clone is known as the queue's repository. */
+    record Choice(String queue, @Nullable String cloneCommit) {}
+
     /** Returns the queue for {@code ref}, or throws if it is ambiguous, or if {@code requestedName} serves another repository than the clone's. */
-    static String chooseQueue(
+    static Choice chooseQueue(
             LocalClone clone, QueueSettingsClient client, @Nullable String requestedName, String ref) {
         Map<String, List<QueueDetail>> queuesByRemote =
                 Map.copyOf(Maps.transformValues(clone.urlsByRemote(), url -> listQueues(client, url)));
+        String branch = ref.replaceFirst("^refs/heads/", "");
+        // The remote may be a fork or an alias of the queue's repository, or another repository that the user may not
+        // read.
+        return queuesByRemote.values().stream().allMatch(List::isEmpty)
+                ? new Choice(
+                        Objects.requireNonNullElse(requestedName, QueueNames.DEFAULT),
+                        clone.findPushedCommit(branch).orElse(null))
+                : new Choice(chooseQueueOfClone(clone, client, queuesByRemote, requestedName, branch), null);
+    }
+
+    private static String chooseQueueOfClone(
+            LocalClone clone,
+            QueueSettingsClient client,
+            Map<String, List<QueueDetail>> queuesByRemote,
+            @Nullable String requestedName,
+            String branch) {
         List<String> names = queuesByRemote.values().stream()
                 .flatMap(List::stream)
                 .map(QueueDetail::name)
                 .distinct()
                 .sorted()
                 .toList();
-        if (names.isEmpty()) {
-            return Objects.requireNonNullElse(requestedName, QueueNames.DEFAULT);
-        }
         List<String> branchQueues = queuesByRemote.values().stream()
                 .flatMap(List::stream)
                 .filter(queue -> !queue.hasPattern())
@@ -45,7 +61,11 @@ final class QueueChooser {
                 .sorted()
                 .toList();
         if (requestedName != null) {
-            if (!names.contains(requestedName)) {
+            // The coordinator adds the queue of a pattern's new branch at its first submission.
+            boolean belongsToPattern = queuesByRemote.values().stream()
+                    .flatMap(List::stream)
+                    .anyMatch(queue -> queue.hasPattern() && requestedName.startsWith(queue.name() + "/"));
+            if (!names.contains(requestedName) && !belongsToPattern) {
                 // This reports a queue that does not exist.
                 client.listQueues(requestedName, null);
                 throw new CommandException(
@@ -66,8 +86,7 @@ final class QueueChooser {
             return branchQueues.get(0);
         }
         if (names.size() > 1) {
-            queuesByRemote.forEach((remote, queues) ->
-                    requireDefaultBase(clone, remote, queues, ref.replaceFirst("^refs/heads/", "")));
+            queuesByRemote.forEach((remote, queues) -> requireDefaultBase(clone, remote, queues, branch));
         }
         return QueueNames.DEFAULT;
     }

@@ -5,6 +5,7 @@ import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangePriority;
 import io.mergeq.api.ChangeState;
+import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
 import io.mergeq.api.VerdictDetail;
@@ -111,11 +112,17 @@ public final class SubmitCommand implements Callable<Integer> {
         String changeId = Objects.requireNonNullElseGet(id, SubmitCommand::generateId);
         Function<QueueClient, SubmitResponse> submission = createSubmission(changeId);
         QueueClient client = clientOptions.createClient();
+        String queue = queueOption.getName();
         // The commit identifies the content, whichever clone the command runs in.
-        String queue = ref == null || expectedCommit != null
-                ? queueOption.getName()
-                : QueueChooser.chooseQueue(
-                        LocalClone.openClone(Path.of("")), client.getQueues(), queueOption.findName(), ref);
+        if (ref != null && expectedCommit == null) {
+            QueueChooser.Choice choice = QueueChooser.chooseQueue(
+                    LocalClone.openClone(Path.of("")), client.getQueues(), queueOption.findName(), ref);
+            queue = choice.queue();
+            if (choice.cloneCommit() != null) {
+                submission = createCloneSubmission(
+                        new BranchSubmitRequest(changeId, ref, choice.cloneCommit(), findSentPriority()), queue);
+            }
+        }
         if (!queue.equals(queueOption.getName())) {
             output.getErrorWriter()
                     .println(TerminalText.sanitizeText(
@@ -153,9 +160,33 @@ public final class SubmitCommand implements Callable<Integer> {
         return ExitStatus.NEGATIVE_RESULT;
     }
 
+    /** A coordinator of release 0.5 refuses the field. */
+    private @Nullable ChangePriority findSentPriority() {
+        return priority == ChangePriority.NORMAL ? null : priority;
+    }
+
+    /** Explains the refusal of an expected commit that the user did not pass. */
+    private static Function<QueueClient, SubmitResponse> createCloneSubmission(
+            BranchSubmitRequest request, String queue) {
+        return client -> {
+            try {
+                return client.submitBranch(request);
+            } catch (ApiException e) {
+                if (e.getCode() != ErrorCode.CONFLICTING_CONTENT) {
+                    throw e;
+                }
+                throw new CommandException(
+                        e.getCode().getExitStatus(),
+                        e.getMessage() + "; no remote of this clone is known as the repository of queue " + queue
+                                + ", so the branch must be at the clone's commit " + request.expectedCommit()
+                                + "; if it is that repository, run 'git fetch' or pass --expected-commit",
+                        e);
+            }
+        };
+    }
+
     private Function<QueueClient, SubmitResponse> createSubmission(String changeId) {
-        // A coordinator of release 0.5 refuses the field.
-        ChangePriority sentPriority = priority == ChangePriority.NORMAL ? null : priority;
+        ChangePriority sentPriority = findSentPriority();
         if (ref != null) {
             BranchSubmitRequest request = new BranchSubmitRequest(changeId, ref, expectedCommit, sentPriority);
             return client -> client.submitBranch(request);

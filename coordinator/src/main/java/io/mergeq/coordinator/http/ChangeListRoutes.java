@@ -2,7 +2,6 @@ package io.mergeq.coordinator.http;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ApiLimits;
@@ -15,6 +14,7 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.reporting.ChangeMapper;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.coordinator.storage.HistoryReader;
+import io.mergeq.coordinator.storage.QueueLifetime;
 import io.mergeq.core.model.FinalState;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.state.PendingChange;
@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -42,6 +43,13 @@ record ChangeListRoutes(QueueService service, QueueAccess access) {
 
     /** {@code finalCounts} are the queues' numbers of final changes when {@code pending} was read, so that a page shows one instant. */
     private record QueueRead(ChangePage pending, Map<QueueName, Long> finalCounts) {}
+
+    /** The final changes of one page. A null author stands for all. */
+    private record FinalSelection(
+            @Nullable FinalState state,
+            List<@Nullable String> authors,
+            @Nullable Long cursor,
+            int limit) {}
 
     private ChangePage listChanges(ApiCall call) {
         ChangeFilter filter = parseFilter(call);
@@ -64,8 +72,17 @@ record ChangeListRoutes(QueueService service, QueueAccess access) {
         } else if (pending.size() == limit) {
             return new ChangePage(pending, ChangeCursor.HISTORY_START.toString());
         }
-        return appendFinalChanges(
-                pending, filter, authors, read.finalCounts(), cursor.inHistory() ? cursor.position() : null, limit);
+        FinalSelection finalChanges = new FinalSelection(
+                filter.state() == null
+                        ? null
+                        : FinalState.valueOf(filter.state().name()),
+                authors == null ? Collections.singletonList(null) : authors,
+                cursor.inHistory() ? cursor.position() : null,
+                limit - pending.size());
+        NavigableMap<Long, FinalChangeSummary> changesByIndex = new TreeMap<>();
+        addChangesOfQueues(finalChanges, read.finalCounts(), changesByIndex);
+        addChangesOfRemovedQueues(finalChanges, access.listRemovedQueues(call, selection), changesByIndex);
+        return createPage(pending, List.copyOf(changesByIndex.descendingMap().values()), finalChanges.limit());
     }
 
     private static long countFinalChanges(QueueView queue) {
@@ -153,37 +170,62 @@ record ChangeListRoutes(QueueService service, QueueAccess access) {
         return (target == null ? queue.getPendingAndHeldChanges() : queue.listChangesByTarget(target)).stream();
     }
 
-    private ChangePage appendFinalChanges(
-            List<ChangeSummary> pending,
-            ChangeFilter filter,
-            @Nullable List<String> authors,
-            Map<QueueName, Long> finalCounts,
-            @Nullable Long historyCursor,
-            int limit) {
-        FinalState state = filter.state() == null
-                ? null
-                : FinalState.valueOf(filter.state().name());
-        int finalLimit = limit - pending.size();
+    /** Adds up to one change more than the page holds. */
+    private void addChangesOfQueues(
+            FinalSelection selection, Map<QueueName, Long> finalCounts, Map<Long, FinalChangeSummary> changesByIndex) {
         HistoryReader history = service.getHistory();
         List<Iterator<FinalChangeSummary>> lists = new ArrayList<>();
         // With many lists, each starts with a small page, because few of them contribute.
-        int firstPageSize = Math.max(1, (finalLimit + 1) / Math.max(1, finalCounts.size()));
+        int firstPageSize = Math.max(1, (selection.limit() + 1) / Math.max(1, finalCounts.size()));
         finalCounts.forEach((queue, count) -> {
             long endQueueIndex = history.getQueueStart(queue).queueIndex() + count;
-            for (String author : authors == null ? Collections.<String>singletonList(null) : authors) {
+            for (String author : selection.authors()) {
                 lists.add(Iterators.filter(
                         history.iterateChanges(
-                                new io.mergeq.coordinator.storage.ChangeFilter(state, author, queue),
-                                historyCursor,
+                                new io.mergeq.coordinator.storage.ChangeFilter(selection.state(), author, queue),
+                                selection.cursor(),
                                 firstPageSize),
                         change -> change.queueIndex() < endQueueIndex));
             }
         });
-        List<FinalChangeSummary> resolved = Lists.newArrayList(Iterators.limit(
-                Iterators.mergeSorted(
-                        lists,
-                        Comparator.comparingLong(FinalChangeSummary::index).reversed()),
-                finalLimit + 1));
+        Iterators.limit(
+                        Iterators.mergeSorted(
+                                lists,
+                                Comparator.comparingLong(FinalChangeSummary::index)
+                                        .reversed()),
+                        selection.limit() + 1)
+                .forEachRemaining(change -> changesByIndex.put(change.index(), change));
+    }
+
+    /** Removed queues accumulate, so this reads only those whose last change is recent enough for the page. */
+    private void addChangesOfRemovedQueues(
+            FinalSelection selection,
+            List<QueueLifetime> queues,
+            NavigableMap<Long, FinalChangeSummary> changesByIndex) {
+        List<QueueLifetime> newestFirst = queues.stream()
+                .filter(queue -> queue.getEnd().index() > 0)
+                .sorted(Comparator.comparingLong(queue -> -queue.getEnd().index()))
+                .toList();
+        for (QueueLifetime queue : newestFirst) {
+            if (changesByIndex.size() > selection.limit() && queue.getEnd().index() <= changesByIndex.firstKey()) {
+                break;
+            }
+            for (String author : selection.authors()) {
+                var filter =
+                        new io.mergeq.coordinator.storage.ChangeFilter(selection.state(), author, queue.name(), queue);
+                service.getHistory()
+                        .listChanges(filter, selection.cursor(), selection.limit() + 1)
+                        .items()
+                        .forEach(change -> changesByIndex.put(change.index(), change));
+            }
+            while (changesByIndex.size() > selection.limit() + 1) {
+                changesByIndex.pollFirstEntry();
+            }
+        }
+    }
+
+    private static ChangePage createPage(
+            List<ChangeSummary> pending, List<FinalChangeSummary> resolved, int finalLimit) {
         return new ChangePage(
                 Stream.concat(
                                 pending.stream(),

@@ -12,6 +12,7 @@ import io.mergeq.coordinator.reporting.ChangeReader;
 import io.mergeq.coordinator.reporting.QueueReporters;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Verdict;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -51,9 +53,8 @@ record ChangeRoutes(
         ChangeId id = call.getChangeId();
         Duration wait = call.getWait();
         QueueAccess.Grant queue = access.openQueueOf(call, id, Level.READ);
-        return wait.isZero()
-                ? reader.apply(queue, id)
-                : new LongPoll(() -> awaitVerdict(queue.service(), id, wait), () -> reader.apply(queue, id));
+        Supplier<T> read = () -> access.runInQueueOf(call, id, queue, current -> reader.apply(current, id));
+        return wait.isZero() ? read.get() : new LongPoll(() -> awaitVerdict(queue.service(), id, wait), read::get);
     }
 
     private CompletableFuture<Void> awaitVerdict(QueueService service, ChangeId id, Duration timeout) {
@@ -65,10 +66,16 @@ record ChangeRoutes(
     private ChangeDetail cancelChange(ApiCall call) {
         ChangeId id = call.getChangeId();
         call.requireNoFields();
-        QueueAccess.Grant queue = access.openQueueOf(call, id, Level.READ);
-        Commands.commitCommand(
-                queue.service(), createCancellations(call, queue, List.of(id)).get(0));
-        return ChangeReader.ofStateThread(queue.service()).readChange(id);
+        return access.runInQueueOf(call, id, access.openQueueOf(call, id, Level.READ), queue -> {
+            if (!queue.isRemoved()) {
+                Commands.commitCommand(
+                        queue.service(),
+                        createCancellations(call, queue, List.of(id)).get(0));
+            } else if (!(access.findVerdictInRemovedQueue(call, id).orElseThrow() instanceof Verdict.Cancelled)) {
+                throw QueueAccess.createFinalError(id);
+            }
+            return ChangeReader.ofStateThread(queue.service()).readChange(id);
+        });
     }
 
     private CancellationRequest.Response cancelChanges(ApiCall call) {
@@ -83,6 +90,15 @@ record ChangeRoutes(
                 queue.service().executeCommands(createCancellations(call, queue, queueIds)).join().stream(),
                 (id, rejection) -> rejection.ifPresent(
                         cause -> errors.put(id, Commands.convertRejection(cause).getError()))));
+        for (ChangeId id : List.copyOf(errors.keySet())) {
+            access.findVerdictInRemovedQueue(call, id).ifPresent(verdict -> {
+                if (verdict instanceof Verdict.Cancelled) {
+                    errors.remove(id);
+                } else {
+                    errors.put(id, QueueAccess.createFinalError(id).getError());
+                }
+            });
+        }
         return new CancellationRequest.Response(ids.stream()
                 .map(id -> new CancellationRequest.Result(id.value(), errors.get(id)))
                 .toList());

@@ -33,7 +33,9 @@ record ConfirmationRoutes(QueueAccess access) {
             }
         } else {
             var idsByQueue = access.groupChanges(call, Lists.transform(requestedIds, ChangeId::new), (id, error) -> {
-                throw error;
+                if (!(access.findVerdictInRemovedQueue(call, id).orElse(null) instanceof Verdict.Landed)) {
+                    throw error;
+                }
             });
             idsByQueue.forEach((queue, ids) -> checkChanges(ids, createConfirmer(queue, call)));
             idsByQueue.forEach((queue, ids) ->

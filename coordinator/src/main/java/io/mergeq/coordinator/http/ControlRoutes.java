@@ -143,9 +143,13 @@ record ControlRoutes(QueueService service, QueueAccess access, QueueRoutes queue
 
     private QueueTargets openTargets(ApiCall call, ControlEndpoint endpoint) {
         return switch (endpoint) {
-            case URGENCY ->
-                QueueTargets.forQueue(access.openQueueOf(call, call.getChangeId(), Level.ADMINISTER)
-                        .getName());
+            case URGENCY -> {
+                QueueAccess.Grant queue = access.openQueueOf(call, call.getChangeId(), Level.ADMINISTER);
+                if (queue.isRemoved()) {
+                    throw QueueAccess.createFinalError(call.getChangeId());
+                }
+                yield QueueTargets.forQueue(queue.getName());
+            }
             case ROLLBACK, QUARANTINE, END_QUARANTINE ->
                 QueueTargets.forQueue(
                         access.openBranchQueue(call, Level.ADMINISTER).getName());

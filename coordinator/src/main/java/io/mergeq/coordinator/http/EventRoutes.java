@@ -5,7 +5,6 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.EventPage;
-import io.mergeq.api.QueueNames;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.CursorExpiredException;
@@ -15,6 +14,7 @@ import io.mergeq.core.event.QueueEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -38,11 +38,11 @@ record EventRoutes(QueueService service, QueueAccess access, EventWatcher watche
     private Object getEvents(ApiCall call) {
         int limit = call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_EVENT_PAGE_SIZE);
         long deadlineNanos = System.nanoTime() + call.getWait().toNanos();
-        String queues = access.selectQueues(call, QueueNames.DEFAULT).name();
         HistoryReader history = service.getHistory();
-        long lastSequence = getLastSequence();
-        long sequence = toSequence(call.getLongParameter(
-                "cursor", toCursor(history.getFirstEventSequence() - 1), 0, toCursor(lastSequence)));
+        LongSupplier cursorParser = () -> toSequence(call.getLongParameter(
+                "cursor", toCursor(history.getFirstEventSequence() - 1), 0, toCursor(getLastSequence())));
+        String queues = access.openEventSelection(call, cursorParser);
+        long sequence = cursorParser.getAsLong();
         return pollEvents(() -> access.selectEvents(call, queues), sequence, limit, deadlineNanos);
     }
 

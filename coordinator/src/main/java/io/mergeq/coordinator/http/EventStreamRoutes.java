@@ -5,7 +5,6 @@ import io.mergeq.api.ApiJson;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.EventPage;
-import io.mergeq.api.QueueNames;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -67,9 +67,10 @@ final class EventStreamRoutes implements AutoCloseable {
 
     private StreamingResponse openStream(ApiCall call) {
         long lastCursor = events.toCursor(readLastSequence().join());
-        String queues = events.access().selectQueues(call, QueueNames.DEFAULT).name();
-        long sequence = events.toSequence(call.getLongHeader(
+        LongSupplier cursorParser = () -> events.toSequence(call.getLongHeader(
                 "Last-Event-ID", call.getLongParameter("cursor", lastCursor, 0, lastCursor), 0, lastCursor));
+        String queues = events.access().openEventSelection(call, cursorParser);
+        long sequence = cursorParser.getAsLong();
         // An expired cursor is refused before the response starts.
         events.readPage(event -> true, sequence, 1, 1);
         return response -> {

@@ -11,12 +11,15 @@ import io.mergeq.coordinator.auth.RepositoryRights.Level;
 import io.mergeq.coordinator.queues.QueueDirectory;
 import io.mergeq.coordinator.reporting.ChangeReader;
 import io.mergeq.coordinator.storage.BuildOrigin;
+import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
+import io.mergeq.coordinator.storage.QueueLifetime;
 import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.FinalChange;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.QueueSettings;
+import io.mergeq.core.model.Verdict;
 import io.mergeq.core.state.ClusterView;
 import io.mergeq.core.state.QueueView;
 import java.util.ArrayList;
@@ -25,8 +28,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -39,8 +44,12 @@ final class QueueAccess {
     private final QueueService cluster;
     private final QueueDirectory directory;
 
-    /** A queue that the user may use. Of its {@code settings}, only the repository, the branch and the parent are current. */
-    record Grant(QueueService service, QueueSettings settings, long firstSequence, Level level) {
+    /**
+     * A queue that the user may use. Of its {@code settings}, only the repository, the branch and the parent are current.
+     *
+     * @param isRemoved whether only its final changes remain. The cluster's {@code service} reads those, and must get no command
+     */
+    record Grant(QueueService service, QueueSettings settings, long firstSequence, Level level, boolean isRemoved) {
         QueueName getName() {
             return service.getQueueName();
         }
@@ -55,8 +64,8 @@ final class QueueAccess {
         this.cluster = cluster;
     }
 
-    private static boolean isReadable(RepositoryRights rights, QueueView queue) {
-        return rights.getLevel(queue.getSettings().repository()).includes(Level.READ);
+    private static boolean isReadable(RepositoryRights rights, QueueSettings settings) {
+        return rights.getLevel(settings.repository()).includes(Level.READ);
     }
 
     /** Returns the one queue that the parameter {@code queue} names. It may have a pattern. */
@@ -91,13 +100,40 @@ final class QueueAccess {
         return grant;
     }
 
-    /** Returns the queue of the change {@code id}. For the final change of a removed queue, that is the default queue. */
+    /** Returns the queue of the change {@code id}. It may have been removed. */
     Grant openQueueOf(ApiCall call, ChangeId id, Level level) {
         // A change moves from its queue to the history and never back, so this order of lookups cannot miss it.
         return grantQueueOf(call, id, readCluster(call, view -> findQueueOfPendingChange(view, id)), level);
     }
 
-    /** Groups {@code ids} by their queues, in order. {@code errorHandler} receives those that are not found. */
+    /** Runs {@code action} on the queue of the change {@code id}, and again if that queue is removed meanwhile. */
+    <T> T runInQueueOf(ApiCall call, ChangeId id, Grant queue, Function<Grant, T> action) {
+        try {
+            return action.apply(queue);
+        } catch (ApiException | CompletionException e) {
+            if (queue.isRemoved() || findVerdictInRemovedQueue(call, id).isEmpty()) {
+                throw e;
+            }
+            return action.apply(openQueueOf(call, id, Level.READ));
+        }
+    }
+
+    /** Returns the verdict of the change {@code id} if its queue has been removed, and the user may read it. */
+    Optional<Verdict> findVerdictInRemovedQueue(ApiCall call, ChangeId id) {
+        HistoryReader history = cluster.getHistory();
+        return Optional.ofNullable(history.findChange(id))
+                .filter(change -> Optional.ofNullable(history.findRemovedQueue(change))
+                        .filter(queue -> isReadable(call.getRights(), queue.settings()))
+                        .isPresent())
+                .map(change -> change.outcome().verdict());
+    }
+
+    /** Returns the error of a write that names the change {@code id} of a removed queue. */
+    static ApiException createFinalError(ChangeId id) {
+        return new ApiException(ErrorCode.CHANGE_FINAL, "change " + id + " is final, and its queue has been removed");
+    }
+
+    /** Groups {@code ids} by their queues, in order. {@code errorHandler} receives those that are not found, or whose queue has been removed. */
     Map<Grant, List<ChangeId>> groupChanges(
             ApiCall call, List<ChangeId> ids, BiConsumer<ChangeId, ApiException> errorHandler) {
         List<Optional<QueueIdentity>> queues = readCluster(
@@ -110,6 +146,9 @@ final class QueueAccess {
         Streams.forEachPair(ids.stream(), queues.stream(), (id, queue) -> {
             try {
                 Grant grant = grantQueueOf(call, id, queue, Level.READ);
+                if (grant.isRemoved()) {
+                    throw createFinalError(id);
+                }
                 idsByQueue
                         .computeIfAbsent(
                                 grants.computeIfAbsent(grant.getName(), unused -> grant), unused -> new ArrayList<>())
@@ -144,7 +183,8 @@ final class QueueAccess {
         return readCluster(
                         call,
                         view -> view.getQueues().stream()
-                                .filter(queue -> QueueSelection.matchesQueue(name, queue))
+                                .filter(queue ->
+                                        QueueSelection.matchesQueue(name, queue.getName(), queue.getSettings()))
                                 .map(QueueIdentity::new)
                                 .toList())
                 .stream()
@@ -159,8 +199,34 @@ final class QueueAccess {
                 view -> rights.coversAllRepositories()
                         ? view.getQueues().size()
                         : (int) view.getQueues().stream()
-                                .filter(queue -> isReadable(rights, queue))
+                                .filter(queue -> isReadable(rights, queue.getSettings()))
                                 .count());
+    }
+
+    /** Returns the removed queues that {@code selection} covers through {@code *} or a pattern, and that the user may read. */
+    List<QueueLifetime> listRemovedQueues(ApiCall call, QueueSelection selection) {
+        return selection.name().equals(QueueNames.DEFAULT)
+                ? List.of()
+                : cluster.getHistory().listRemovedQueues().stream()
+                        .filter(queue -> !queue.name().value().equals(selection.name())
+                                && isSelected(call, selection.name(), queue))
+                        .toList();
+    }
+
+    /** Returns the parameter {@code queue}. It may name a removed queue or pattern while that has events after {@code afterSequence}. */
+    String openEventSelection(ApiCall call, LongSupplier afterSequence) {
+        try {
+            return selectQueues(call, QueueNames.DEFAULT).name();
+        } catch (ApiException e) {
+            String name = call.getQueueParameter(QueueNames.DEFAULT);
+            if (e.getCode() != ErrorCode.NOT_FOUND
+                    || cluster.getHistory().listRemovedQueues().stream()
+                            .noneMatch(queue -> isSelected(call, name, queue)
+                                    && queue.getEnd().eventSequence() > afterSequence.getAsLong())) {
+                throw e;
+            }
+            return name;
+        }
     }
 
     /** Returns a filter of the events that the parameter {@code queue} selects. It caches its lookups, so it serves one page. */
@@ -169,14 +235,23 @@ final class QueueAccess {
         if (selectsAll && call.getRights().coversAllRepositories()) {
             return event -> true;
         }
-        Map<QueueName, Long> firstSequences = new HashMap<>();
+        Map<QueueName, List<QueueLifetime>> lifetimesByName = new HashMap<>();
         return event -> {
             QueueName queue = event.findSubjectQueue();
-            return queue == null
-                    ? selectsAll || name.equals(QueueNames.DEFAULT)
-                    : event.sequence()
-                            >= firstSequences.computeIfAbsent(
-                                    queue, unused -> findFirstVisibleSequence(call, name, queue));
+            if (queue == null) {
+                return selectsAll || name.equals(QueueNames.DEFAULT);
+            } else if (queue.equals(QueueName.DEFAULT) || name.equals(QueueNames.DEFAULT)) {
+                return queue.equals(QueueName.DEFAULT) && isDefaultQueueSelected(call, name);
+            }
+            // A queue may have been removed and added again since the lookup.
+            if (event.isQueueUpdate()) {
+                lifetimesByName.remove(queue);
+            }
+            return isSelectedAt(
+                    call,
+                    name,
+                    lifetimesByName.computeIfAbsent(queue, cluster.getHistory()::listLifetimes),
+                    event.sequence());
         };
     }
 
@@ -189,7 +264,13 @@ final class QueueAccess {
             awaitCurrentState();
         }
         BuildOrigin origin = cluster.getHistory().getBuildOrigin(id);
-        return origin.eventSequence() >= findFirstVisibleSequence(call, QueueNames.ALL, origin.queue());
+        return origin.queue().equals(QueueName.DEFAULT)
+                ? isDefaultQueueSelected(call, QueueNames.ALL)
+                : isSelectedAt(
+                        call,
+                        QueueNames.ALL,
+                        cluster.getHistory().listLifetimes(origin.queue()),
+                        origin.eventSequence());
     }
 
     /** Throws unless the user may read every queue that the cluster has ever had. */
@@ -207,12 +288,16 @@ final class QueueAccess {
         }
     }
 
-    private record QueueIdentity(QueueName name, QueueSettings settings, long firstSequence) {
+    private record QueueIdentity(QueueName name, QueueSettings settings, long firstSequence, boolean isRemoved) {
         /** The repository and the branch of the default queue never change, so its requests need no lookup. */
-        static final QueueIdentity DEFAULT = new QueueIdentity(QueueName.DEFAULT, QueueSettings.INITIAL, 0);
+        static final QueueIdentity DEFAULT = new QueueIdentity(QueueName.DEFAULT, QueueSettings.INITIAL, 0, false);
 
         QueueIdentity(QueueView queue) {
-            this(queue.getName(), queue.getSettings(), queue.getFirstSequence());
+            this(queue.getName(), queue.getSettings(), queue.getFirstSequence(), false);
+        }
+
+        QueueIdentity(QueueLifetime removed) {
+            this(removed.name(), removed.settings(), 0, true);
         }
     }
 
@@ -233,37 +318,35 @@ final class QueueAccess {
         if (change == null || change.queue().equals(QueueName.DEFAULT)) {
             return Optional.ofNullable(change).map(unused -> QueueIdentity.DEFAULT);
         }
-        return readCluster(
-                        call,
-                        view -> Optional.ofNullable(view.findQueue(change.queue()))
-                                .filter(queue -> change.outcome().sequence() >= queue.getFirstSequence())
-                                .map(QueueIdentity::new))
-                .or(() -> Optional.of(QueueIdentity.DEFAULT)
-                        .filter(unused -> call.getRights().coversAllRepositories()));
+        Optional<QueueIdentity> current = readCluster(
+                call,
+                view -> Optional.ofNullable(view.findQueue(change.queue()))
+                        .filter(queue -> change.outcome().sequence() >= queue.getFirstSequence())
+                        .map(QueueIdentity::new));
+        // The history learns of a removal before the read copy does.
+        return Optional.ofNullable(cluster.getHistory().findRemovedQueue(change))
+                .map(QueueIdentity::new)
+                .or(() -> current);
     }
 
-    /** Returns {@link Long#MAX_VALUE} unless {@code selection} covers {@code name}, and the user may read it. */
-    private long findFirstVisibleSequence(ApiCall call, String selection, QueueName name) {
-        boolean isVisible;
-        if (name.equals(QueueName.DEFAULT) || selection.equals(QueueNames.DEFAULT)) {
-            isVisible = name.equals(QueueName.DEFAULT)
-                    && List.of(QueueNames.ALL, QueueNames.DEFAULT).contains(selection)
-                    && call.getRights().getLevel("").includes(Level.READ);
-        } else {
-            Function<ClusterView, Optional<Boolean>> check = view -> Optional.ofNullable(view.findQueue(name))
-                    .map(queue -> QueueSelection.matchesQueue(selection, queue) && isReadable(call.getRights(), queue));
-            // The history has the events of a new queue a moment before the read copy has the queue.
-            isVisible = readCluster(call, check)
-                    .or(() -> cluster.readState(queue -> check.apply(queue.getCluster()))
-                            .join())
-                    .orElse(false);
-        }
-        if (!isVisible) {
-            return Long.MAX_VALUE;
-        }
-        return name.equals(QueueName.DEFAULT)
-                ? 0
-                : cluster.getHistory().getQueueStart(name).eventSequence();
+    private static boolean isDefaultQueueSelected(ApiCall call, String selection) {
+        return QueueSelection.matchesQueue(selection, QueueName.DEFAULT, QueueSettings.INITIAL)
+                && isReadable(call.getRights(), QueueSettings.INITIAL);
+    }
+
+    private static boolean isSelected(ApiCall call, String selection, QueueLifetime queue) {
+        return QueueSelection.matchesQueue(selection, queue.name(), queue.settings())
+                && isReadable(call.getRights(), queue.settings());
+    }
+
+    /** Applies {@link #isSelected} to that of {@code lifetimes} which has the event {@code eventSequence}. */
+    private static boolean isSelectedAt(
+            ApiCall call, String selection, List<QueueLifetime> lifetimes, long eventSequence) {
+        return lifetimes.stream()
+                .filter(queue ->
+                        queue.end() == null || eventSequence <= queue.getEnd().eventSequence())
+                .limit(1)
+                .anyMatch(queue -> isSelected(call, selection, queue));
     }
 
     private Optional<Grant> grantQueue(ApiCall call, QueueIdentity queue, Level requiredLevel) {
@@ -279,14 +362,15 @@ final class QueueAccess {
                             ? "controls require the role administrator, which user " + call.getUserName() + " lacks"
                             : "user " + call.getUserName() + " may only read the repository of queue " + name);
         }
-        if (call.concernsChanges()) {
+        if (call.concernsChanges() && !queue.isRemoved()) {
             directory.requireCurrentQueue(name, call.isWrite());
         }
         return Optional.of(new Grant(
-                name.equals(QueueName.DEFAULT) ? cluster : cluster.forQueue(name),
+                name.equals(QueueName.DEFAULT) || queue.isRemoved() ? cluster : cluster.forQueue(name),
                 queue.settings(),
                 queue.firstSequence(),
-                level));
+                level,
+                queue.isRemoved()));
     }
 
     private void awaitCurrentState() {

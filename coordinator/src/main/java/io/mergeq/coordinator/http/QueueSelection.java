@@ -2,6 +2,7 @@ package io.mergeq.coordinator.http;
 
 import io.mergeq.api.QueueNames;
 import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.QueueSettings;
 import io.mergeq.core.state.ClusterView;
 import io.mergeq.core.state.QueueView;
 import java.util.List;
@@ -19,10 +20,10 @@ record QueueSelection(String name, List<QueueName> queues) {
         return queues.stream().flatMap(queue -> Stream.ofNullable(cluster.findQueue(queue)));
     }
 
-    static boolean matchesQueue(String name, QueueView queue) {
-        QueueName parent = queue.getSettings().parent();
+    static boolean matchesQueue(String name, QueueName queue, QueueSettings settings) {
+        QueueName parent = settings.parent();
         return name.equals(QueueNames.ALL)
-                || name.equals(queue.getName().value())
+                || name.equals(queue.value())
                 || (parent != null && name.equals(parent.value()));
     }
 }

@@ -51,7 +51,7 @@ record RevertRoutes(QueueAccess access, QueueDirectory queues, BranchRoutes bran
             throw createRefusal(id, "did not land, so there is nothing to revert");
         } else if (landing.commit() == null) {
             throw createRefusal(id, "is simulated, and has no commit to revert");
-        } else if (!change.queue().equals(queue.getName())) {
+        } else if (queue.isRemoved()) {
             throw createRefusal(
                     id,
                     "landed in queue " + change.queue() + ", which has been removed; revert commit " + landing.commit()

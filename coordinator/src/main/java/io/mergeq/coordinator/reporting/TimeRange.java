@@ -2,6 +2,7 @@ package io.mergeq.coordinator.reporting;
 
 import io.mergeq.coordinator.storage.ChangeFilter;
 import io.mergeq.coordinator.storage.HistoryReader;
+import io.mergeq.coordinator.storage.QueueLifetime;
 import io.mergeq.core.model.QueueName;
 import java.util.function.LongUnaryOperator;
 
@@ -21,9 +22,19 @@ public record TimeRange(long sinceMs, long untilMs) {
                 .mapToLong(latest -> latest.queueIndex() + 1)
                 .findFirst()
                 .orElse(start);
-        return selectIndexes(
-                new Indexes(start, end),
-                index -> history.getSummary(queue, index).resolvedAtMs());
+        return selectChanges(history, queue, new Indexes(start, end));
+    }
+
+    /** Like {@link #selectChanges(HistoryReader, QueueName)}, for a removed queue. */
+    public Indexes selectChanges(HistoryReader history, QueueLifetime removed) {
+        return selectChanges(
+                history,
+                removed.name(),
+                new Indexes(removed.start().queueIndex(), removed.getEnd().queueIndex()));
+    }
+
+    private Indexes selectChanges(HistoryReader history, QueueName queue, Indexes all) {
+        return selectIndexes(all, index -> history.getSummary(queue, index).resolvedAtMs());
     }
 
     /** Returns the part of {@code all} that is in this range. {@code timeMsByIndex} must not decrease. */

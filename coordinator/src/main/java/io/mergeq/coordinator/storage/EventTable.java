@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.storage;
 
+import com.google.common.collect.Lists;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.event.Transition;
@@ -135,6 +136,15 @@ final class EventTable {
                 sequences,
                 limit,
                 sequence -> decodeEvent(sequence, Objects.requireNonNull(store.findValue(keys.createKey(sequence)))));
+    }
+
+    /** Reads the control events that follow {@code afterSequence} on demand, oldest first. */
+    List<LoggedEvent> readControlEvents(long afterSequence) {
+        HistoryKeys keys = HistoryKeys.CONTROL_EVENTS;
+        return Lists.transform(
+                Lists.reverse(store.scanKeysDescending(
+                        keys.createKey(afterSequence + 1), keys.createKey(Long.MAX_VALUE), Long.MAX_VALUE)),
+                key -> decodeEvent(HistoryKeys.parseNumber(key), Objects.requireNonNull(store.findValue(key))));
     }
 
     /** The index keeps the rows of expired and of truncated events, and a later event may have the sequence of a truncated one. */

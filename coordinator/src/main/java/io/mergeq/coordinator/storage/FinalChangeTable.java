@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,30 @@ final class FinalChangeTable {
     }
 
     Page<FinalChangeSummary> listChanges(ChangeFilter filter, long cursor, int limit) {
-        return scanChanges(filter, getQueueStart(filter.queue()).queueIndex(), cursor, limit);
+        QueueLifetime removed = filter.removedQueue();
+        return removed == null
+                ? scanChanges(filter, getQueueStart(filter.queue()).queueIndex(), cursor, limit)
+                : scanChanges(
+                        filter,
+                        removed.start().queueIndex(),
+                        Math.min(cursor, removed.getEnd().index()),
+                        limit);
+    }
+
+    /** Returns the {@link FinalChangeSummary#queueIndex} of {@code change}. */
+    long getQueueIndex(FinalChange change) {
+        byte[] changeKey =
+                store.findValue(HistoryKeys.createIdKey(change.outcome().spec().id()));
+        return countChanges(change.queue(), HistoryKeys.parseNumber(Objects.requireNonNull(changeKey)));
+    }
+
+    boolean hasRemovedQueues() {
+        return HistoryKeys.hasQueueRemovals(store);
+    }
+
+    QueueStart getStartAfterRemoval(QueueName queue, long eventSequence) {
+        return QueueStart.decodeRow(Objects.requireNonNull(
+                store.findValue(HistoryKeys.getQueueRemovals(queue).createKey(eventSequence))));
     }
 
     QueueStart getQueueStart(QueueName queue) {

@@ -54,6 +54,10 @@ final class HistoryKeys {
         return new HistoryKeys("d" + encodeName(queue.value()));
     }
 
+    static boolean hasQueueRemovals(KeyValueStore store) {
+        return !store.scanKeysDescending(new byte[] {'d'}, new byte[] {'e'}, 1).isEmpty();
+    }
+
     /** Returns the keys of the events that {@link ChangeEventIndex} lists under the change {@code id}. Their values are empty. */
     static HistoryKeys getChangeEvents(ChangeId id) {
         return new HistoryKeys("h" + encodeName(id.value()));

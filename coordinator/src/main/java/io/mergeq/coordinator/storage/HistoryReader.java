@@ -41,6 +41,16 @@ public interface HistoryReader extends SequenceIndex {
 
     QueueStart getQueueStart(QueueName queue);
 
+    /** Returns the lifetimes of the queues that have had {@code name}, oldest first. The default queue has none. */
+    List<QueueLifetime> listLifetimes(QueueName name);
+
+    /** Returns the lifetimes that have ended, in order of their ends. */
+    List<QueueLifetime> listRemovedQueues();
+
+    /** Returns the queue in which {@code change} became final, or null unless that queue has been removed. */
+    @Nullable
+    QueueLifetime findRemovedQueue(FinalChange change);
+
     /** Returns the origin of a build or a run that this node has applied. */
     BuildOrigin getBuildOrigin(BuildId id);
 

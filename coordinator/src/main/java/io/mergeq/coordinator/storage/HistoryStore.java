@@ -32,6 +32,7 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
     private final KeyValueStore store;
     private final FinalChangeTable changes;
     private final EventTable events;
+    private final QueueLifetimes lifetimes;
     private final SequenceTable sequences;
     private final HistoryBuffer buffer;
     private volatile EventCursors eventCursors = EventCursors.INITIAL;
@@ -41,6 +42,7 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
         this.store = store;
         this.changes = new FinalChangeTable(store);
         this.events = new EventTable(store, changes, retainedEventCount);
+        this.lifetimes = new QueueLifetimes(events, changes);
         this.sequences = new SequenceTable(store);
         this.buffer = new HistoryBuffer(changes, events, sequences, bufferCapacity);
     }
@@ -104,6 +106,30 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
     @Override
     public QueueStart getQueueStart(QueueName queue) {
         return readTables(() -> changes.getQueueStart(queue));
+    }
+
+    @Override
+    public List<QueueLifetime> listLifetimes(QueueName name) {
+        return readTables(() -> lifetimes.listLifetimes(name));
+    }
+
+    @Override
+    public List<QueueLifetime> listRemovedQueues() {
+        return readTables(lifetimes::listRemovedQueues);
+    }
+
+    @Override
+    public @Nullable QueueLifetime findRemovedQueue(FinalChange change) {
+        if (change.queue().equals(QueueName.DEFAULT)
+                || getQueueStart(change.queue()).queueIndex() == 0) {
+            return null;
+        }
+        long queueIndex = readTables(() -> changes.getQueueIndex(change));
+        return listLifetimes(change.queue()).stream()
+                .filter(lifetime ->
+                        lifetime.end() != null && queueIndex < lifetime.getEnd().queueIndex())
+                .findFirst()
+                .orElse(null);
     }
 
     @Override
@@ -229,6 +255,7 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
             open = false;
             buffer.discardItems();
             sequences.clearCache();
+            lifetimes.clearLifetimes();
             store.restoreCheckpoint(files);
             changes.truncateTable(position.finalChangeCount());
             events.truncateTable(position.eventCount());

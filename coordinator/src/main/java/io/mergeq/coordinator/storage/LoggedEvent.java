@@ -27,6 +27,11 @@ public record LoggedEvent(long sequence, long timeMs, QueueName queue, QueueEven
         return event.isClusterWide() ? null : queue;
     }
 
+    /** Returns whether the event adds a queue, or changes its settings. */
+    public boolean isQueueUpdate() {
+        return event instanceof QueueEvent.ControlApplied applied && applied.control() instanceof Control.SetQueue;
+    }
+
     public LogEntry toLogEntry(SequenceIndex index) {
         return LogEventMapper.toLogEntry(timeMs, queue, event, index);
     }

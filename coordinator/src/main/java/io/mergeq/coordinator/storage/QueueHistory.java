@@ -8,12 +8,12 @@ import io.mergeq.core.model.QueueName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The final changes of one queue. Events, their sequences and aliases remain those of the whole cluster. */
+/** The final changes of one queue, without those of a removed queue of its name. Events, their sequences and aliases remain those of the whole cluster. */
 public record QueueHistory(HistoryReader cluster, QueueName queue) implements HistoryReader {
     @Override
     public @Nullable FinalChange findChange(ChangeId id) {
         FinalChange change = cluster.findChange(id);
-        return change != null && change.queue().equals(queue) ? change : null;
+        return change != null && change.queue().equals(queue) && findRemovedQueue(change) == null ? change : null;
     }
 
     @Override
@@ -39,6 +39,21 @@ public record QueueHistory(HistoryReader cluster, QueueName queue) implements Hi
     @Override
     public QueueStart getQueueStart(QueueName name) {
         return cluster.getQueueStart(name);
+    }
+
+    @Override
+    public List<QueueLifetime> listLifetimes(QueueName name) {
+        return cluster.listLifetimes(name);
+    }
+
+    @Override
+    public List<QueueLifetime> listRemovedQueues() {
+        return cluster.listRemovedQueues();
+    }
+
+    @Override
+    public @Nullable QueueLifetime findRemovedQueue(FinalChange change) {
+        return cluster.findRemovedQueue(change);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.whatif;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimap;
 import com.google.common.math.LongMath;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.reporting.SlotTimeSums;
@@ -7,6 +9,7 @@ import io.mergeq.coordinator.reporting.TimeRange;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.coordinator.storage.Page;
+import io.mergeq.coordinator.storage.QueueLifetime;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.model.ChangeId;
@@ -51,7 +54,10 @@ final class HistorySlice {
     private final TimeRange range;
     private final TimeRange widenedRange;
     private final StateCopy state;
-    private final Map<QueueName, TimeRange.Indexes> indexesByQueue = new LinkedHashMap<>();
+    private final Multimap<QueueName, TimeRange.Indexes> indexesByQueue = LinkedHashMultimap.create();
+
+    /** Of the queues with one name, it has the latest. */
+    private final Map<QueueName, QueueSettings> settingsByQueue = new LinkedHashMap<>();
 
     private record PendingCopy(QueueName queue, ChangeSpec spec, long sequence, long acceptedAtMs) {}
 
@@ -89,6 +95,14 @@ final class HistorySlice {
         widenedRange = new TimeRange(range.sinceMs() - MARGIN_MS, LongMath.saturatedAdd(range.untilMs(), MARGIN_MS));
         state = service.readCopy((queue, submissions) -> StateCopy.of(queue.getCluster()))
                 .join();
+        for (QueueLifetime removed : history.listRemovedQueues()) {
+            TimeRange.Indexes indexes = widenedRange.selectChanges(history, removed);
+            if (indexes.start() < indexes.end()) {
+                indexesByQueue.put(removed.name(), indexes);
+                settingsByQueue.put(removed.name(), removed.settings());
+            }
+        }
+        settingsByQueue.putAll(state.settings());
         state.settings()
                 .keySet()
                 .forEach(queue -> indexesByQueue.put(queue, widenedRange.selectChanges(history, queue)));
@@ -150,7 +164,7 @@ final class HistorySlice {
                         state.timeMs(),
                         controls.isEmpty() ? 0 : controls.getLast().timeMs()));
         Map<String, RecordedCluster.QueueLimits> limits = new HashMap<>();
-        state.settings().forEach((queue, settings) -> {
+        settingsByQueue.forEach((queue, settings) -> {
             limits.put(queue.value(), RecordedCluster.QueueLimits.of(settings));
             // A pause that is still in effect would never let the replay finish.
             controls.addLast(new RecordedCluster.TimedControl(endMs, queue.value(), "resume", null));
@@ -173,7 +187,7 @@ final class HistorySlice {
         String change = null;
         if (control instanceof Control.PauseLanding pause) {
             type = pause.allowUrgent() ? "pause_allow_urgent" : "pause";
-        } else if (control instanceof Control.ResumeLanding) {
+        } else if (control instanceof Control.ResumeLanding || control instanceof Control.RemoveQueue) {
             type = "resume";
         } else if (control instanceof Control.SetChangeUrgent urgency) {
             type = urgency.urgent() ? "urgent" : "clear_urgent";
@@ -181,7 +195,8 @@ final class HistorySlice {
         } else {
             return Optional.empty();
         }
-        return Optional.of(
-                new RecordedCluster.TimedControl(logged.timeMs(), logged.queue().value(), type, change));
+        // A removal ends the pause, which a later queue of that name does not have.
+        QueueName queue = Objects.requireNonNull(logged.findSubjectQueue());
+        return Optional.of(new RecordedCluster.TimedControl(logged.timeMs(), queue.value(), type, change));
     }
 }

@@ -6,6 +6,7 @@ import io.mergeq.config.Labels;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
+import io.mergeq.core.model.BuildSource;
 import io.mergeq.core.model.FinalState;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.QueueSettings;
@@ -37,8 +38,10 @@ class QueueDispatchTest {
         assertThat(worker.lastRequest.source().queue()).isEqualTo(TOOLS);
         assertThat(worker.lastRequest.source().repository()).isEqualTo("/git/tools.git");
         assertThat(worker.lastRequest.source().access().forbiddenRepositories())
-                .contains("git/docs")
+                .contains("git/docs", BuildSource.Access.OWN_REPOSITORY)
                 .doesNotContain("git/tools");
+        assertThat(worker.lastRequest.source().access().readableRepositories()).containsExactly("git/tools");
+        assertThat(worker.lastRequest.source().access().primaryPath()).isEqualTo("/git/tools.git");
         assertThat(countLandedChanges()).isEqualTo(1);
     }
 

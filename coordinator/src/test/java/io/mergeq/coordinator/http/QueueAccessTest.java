@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.mergeq.api.AddQueueRequest;
 import io.mergeq.api.ChangeFilter;
+import io.mergeq.api.ChangePage;
+import io.mergeq.api.ChangeState;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.HealthProblem;
 import io.mergeq.api.QueueDetail;
@@ -29,6 +31,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +43,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Everything that belongs to the queue {@code hidden} has the text {@code secret} in it. Of the submitters, only {@code carol} may read that queue. */
 class QueueAccessTest {
@@ -177,10 +182,7 @@ class QueueAccessTest {
 
     @Test
     void queueDoesNotInheritDataOfRemovedQueueWithItsName() {
-        carol.cancelChange("pending");
-        server.service.applyCommand(
-                new Command.FinishBuild(new BuildId(1), new SessionId("s"), BuildReport.of(BuildResult.CANCELLED)));
-        admin.getQueues().removeQueue(HIDDEN.value());
+        removeHiddenQueue();
         admin.getQueues().addQueue(new AddQueueRequest(HIDDEN.value(), null, "public", null));
         QueueClient alice = server.client.forQueue(HIDDEN.value());
 
@@ -191,6 +193,64 @@ class QueueAccessTest {
         assertErrorCode(ErrorCode.NOT_FOUND, () -> alice.getChange("final"));
         assertErrorCode(ErrorCode.NOT_FOUND, () -> alice.getBuildLog("b1"));
         assertThat(admin.getBuildLog("b1").toString()).contains("secret-log");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsOfRemovedQueueKeepTheirRights(boolean isNameReused) {
+        removeHiddenQueue();
+        if (isNameReused) {
+            admin.getQueues().addQueue(new AddQueueRequest(HIDDEN.value(), null, "public", null));
+        }
+        admin.submitChange(createRequest("later", "x"));
+        admin.cancelChange("later");
+        QueueClient allOfCarol = carol.forQueue(QueueNames.ALL);
+        QueueClient allOfAlice = server.client.forQueue(QueueNames.ALL);
+
+        assertThat(carol.getChange("final").state()).isEqualTo(ChangeState.CANCELLED);
+        assertThat(carol.getBuildLog("b1").toString()).contains("secret-log");
+        assertThat(listIds(allOfCarol)).containsExactly("pending", "final");
+        assertThat(listIds(admin.forQueue(QueueNames.ALL))).containsExactly("later", "pending", "final");
+        assertThat(listIds(allOfAlice)).containsExactly("later");
+        for (QueueClient client : List.of(carol, allOfCarol)) {
+            assertThat(client.getEvents(0, 100, Duration.ZERO).toString()).contains("secret-target");
+        }
+        assertThat(allOfAlice.getEvents(0, 100, Duration.ZERO).toString()).doesNotContain("secret");
+    }
+
+    @Test
+    void writesForChangeOfRemovedQueueAreAnsweredFromTheHistory() throws Exception {
+        removeHiddenQueue();
+        long cursor = admin.getQueueSummary().eventCursor();
+
+        assertThat(carol.cancelChange("final").state()).isEqualTo(ChangeState.CANCELLED);
+        assertThat(sendRequest("carol", "POST", "/v1/change-cancellations", "{'changes':['final']}"))
+                .contains("final")
+                .doesNotContain("error");
+        assertThat(sendRequest("admin", "POST", "/v1/changes/final/urgency?control_version=0", "{'urgent':true}"))
+                .contains("change_final");
+        assertErrorCode(ErrorCode.NOT_FOUND, () -> server.client.cancelChange("final"));
+        assertErrorCode(ErrorCode.NOT_FOUND, () -> carol.getEvents(cursor, 100, Duration.ZERO));
+        assertThat(admin.getQueueSummary().eventCursor()).isEqualTo(cursor);
+    }
+
+    private void removeHiddenQueue() {
+        carol.cancelChange("pending");
+        server.service.applyCommand(
+                new Command.FinishBuild(new BuildId(1), new SessionId("s"), BuildReport.of(BuildResult.CANCELLED)));
+        admin.getQueues().removeQueue(HIDDEN.value());
+    }
+
+    /** Reads pages of one change. */
+    private static List<String> listIds(QueueClient client) {
+        List<String> ids = new ArrayList<>();
+        String cursor = null;
+        do {
+            ChangePage page = client.listChanges(ChangeFilter.ALL, cursor, 1);
+            page.changes().forEach(change -> ids.add(change.id()));
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        return ids;
     }
 
     private String sendRequest(String user, String method, String target, String body) throws Exception {

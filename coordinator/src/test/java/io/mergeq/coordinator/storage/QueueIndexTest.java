@@ -62,6 +62,17 @@ class QueueIndexTest {
             assertThat(listIds(store.getHistory(), ChangeFilter.ALL.withQueue(TOOLS)))
                     .containsExactly("t1");
             assertThat(store.getHistory().getQueueStart(TOOLS)).isEqualTo(new QueueStart(addedSequence, 1));
+            QueueHistory history = new QueueHistory(store.getHistory(), TOOLS);
+            assertThat(history.findChange(new ChangeId("t0"))).isNull();
+            assertThat(history.findChange(new ChangeId("t1"))).isNotNull();
+            assertThat(listIds(
+                            store.getHistory(),
+                            new ChangeFilter(
+                                    null,
+                                    null,
+                                    TOOLS,
+                                    history.listRemovedQueues().get(0))))
+                    .containsExactly("t0");
         }
     }
 
@@ -74,6 +85,7 @@ class QueueIndexTest {
             addChanges(store, TOOLS, "bot", "t1");
             addChanges(store, QueueName.DEFAULT, "bot", "d0");
             applyCommands(store, new Control.RemoveQueue(TOOLS, "admin"));
+            assertThat(store.getHistory().listRemovedQueues()).hasSize(1);
             snapshot.writeTo(directory.resolve("snapshot"));
             store.loadSnapshot(directory.resolve("snapshot"));
             addChanges(store, QueueName.DEFAULT, "bot", "d1");
@@ -81,6 +93,7 @@ class QueueIndexTest {
 
             assertThat(listIds(store.getHistory(), ChangeFilter.ALL.withQueue(TOOLS)))
                     .containsExactly("t2", "t0");
+            assertThat(store.getHistory().listLifetimes(TOOLS)).singleElement().matches(queue -> queue.end() == null);
             assertThat(store.getHistory().getSummary(TOOLS, 1).id().value()).isEqualTo("t2");
             assertThat(store.getHistory().getSummary(QueueName.DEFAULT, 0).id().value())
                     .isEqualTo("d1");

@@ -50,6 +50,26 @@ class HistorySliceTest {
     }
 
     @Test
+    void includesTheChangesOfRemovedQueues() {
+        QueueName docs = new QueueName("docs");
+        for (QueueName queue : List.of(TOOLS, docs)) {
+            queues.applyCommand(
+                    0, new Control.SetQueue(queue, QueueSettings.INITIAL.withMainline("", queue.value()), "admin"));
+            queues.landChange(0, queue, "old-" + queue);
+            queues.applyCommand(0, new Control.RemoveQueue(queue, "admin"));
+        }
+        queues.applyCommand(0, new Control.SetQueue(TOOLS, QueueSettings.INITIAL.withMainline("", "v2"), "admin"));
+        queues.landChange(HOUR_MS, TOOLS, "new");
+        List<RecordedChange> changes = new ArrayList<>();
+
+        new HistorySlice(queues.service, new TimeRange(0, 2 * HOUR_MS)).forEachChange(changes::add);
+
+        assertThat(changes)
+                .map(change -> change.id().toString())
+                .containsExactlyInAnyOrder("old-tools", "old-docs", "new");
+    }
+
+    @Test
     void readsTheBudgetsThePausesAndTheCancelDelay() {
         BuildId build = queues.startChange(0, QueueName.DEFAULT, "a");
         queues.applyCommand(1_000, new Command.CancelChange(new ChangeId("a"), "author", false));

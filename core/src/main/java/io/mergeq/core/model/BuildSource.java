@@ -25,13 +25,38 @@ public record BuildSource(
      *
      * @param url the repository with a read-only credential, or empty to fetch {@link #repository} itself
      * @param sharesWorkers whether the cluster has another repository, whose builds need the same slots
-     * @param forbiddenRepositories the keys of the other repositories that no submodule or LFS URL may name
+     * @param forbiddenRepositories the keys of the other repositories and their mirrors that no submodule or LFS URL may name, and
+     *     {@link #OWN_REPOSITORY} if the cluster's own is among them
+     * @param readableRepositories the keys of this repository and of those that an operator has permitted. Unless it is empty, a
+     *     submodule may name no other repository that has a queue, by whatever URL
+     * @param primaryPath the path of the repository that the coordinators read, or empty
      */
-    public record Access(String url, boolean sharesWorkers, List<String> forbiddenRepositories) {
+    public record Access(
+            String url,
+            boolean sharesWorkers,
+            List<String> forbiddenRepositories,
+            List<String> readableRepositories,
+            String primaryPath) {
         public static final Access NONE = new Access("", false, List.of());
+
+        /** Stands for the URL of the cluster's own repository in a worker's configuration. */
+        public static final String OWN_REPOSITORY = "(default)";
 
         public Access {
             forbiddenRepositories = List.copyOf(forbiddenRepositories);
+            readableRepositories = List.copyOf(readableRepositories);
+        }
+
+        public Access(String url, boolean sharesWorkers, List<String> forbiddenRepositories) {
+            this(url, sharesWorkers, forbiddenRepositories, List.of(), "");
+        }
+
+        public Access withKeys(List<String> forbidden, List<String> readable) {
+            return new Access(url, sharesWorkers, forbidden, readable, primaryPath);
+        }
+
+        public Access withPrimaryPath(String path) {
+            return new Access(url, sharesWorkers, forbiddenRepositories, readableRepositories, path);
         }
 
         /** Omits {@code url}, which may hold a credential. */

@@ -133,7 +133,9 @@ public final class CoordinatorMessageCodec {
                 .setBranch(source.branch())
                 .setUrl(source.access().url())
                 .setSharesWorkers(source.access().sharesWorkers())
-                .addAllForbiddenRepositories(source.access().forbiddenRepositories());
+                .addAllForbiddenRepositories(source.access().forbiddenRepositories())
+                .addAllReadableRepositories(source.access().readableRepositories())
+                .setPrimaryPath(source.access().primaryPath());
         Optional.ofNullable(source.command()).ifPresent(builder::setCommand);
         Optional.ofNullable(source.timeoutMs()).ifPresent(builder::setTimeoutMs);
         return builder.build();
@@ -147,7 +149,11 @@ public final class CoordinatorMessageCodec {
                 message.hasCommand() ? message.getCommand() : null,
                 message.hasTimeoutMs() ? message.getTimeoutMs() : null,
                 new BuildSource.Access(
-                        message.getUrl(), message.getSharesWorkers(), message.getForbiddenRepositoriesList()));
+                        message.getUrl(),
+                        message.getSharesWorkers(),
+                        message.getForbiddenRepositoriesList(),
+                        message.getReadableRepositoriesList(),
+                        message.getPrimaryPath()));
     }
 
     private static List<SessionProto.BuildRequest.TreeChange> encodeChanges(List<BuildRequest.TreeChange> changes) {

@@ -267,7 +267,7 @@ final class Checkout {
         for (Submodule submodule : submodules) {
             if (submodule.url() != null) {
                 Set<String> resolvedUrls = resolveUrl(submodule);
-                ForbiddenRepositories.checkSubmodule(source, resolvedUrls);
+                BuildSource.Access access = ForbiddenRepositories.checkSubmodule(source, submodule.url(), resolvedUrls);
                 if (!landedUrls.containsAll(resolvedUrls) && pendingUrls.containsAll(resolvedUrls)) {
                     throw new GitException(
                             CheckoutErrors.PENDING_SETTINGS + ": the entry of the submodule " + submodule.url());
@@ -277,7 +277,8 @@ final class Checkout {
                         gitDirectory.resolve("submodule-" + submoduleCheckouts.size()),
                         fetchSubmodule(submodule, submodule.url(), landedUrls),
                         primary.resolveSubmodule(submodule.url()));
-                checkout.source = BuildSource.DEFAULT.withAccess(source.access());
+                ForbiddenRepositories.checkFence(access, mirror.getSubmodules(), submodule, resolvedUrls);
+                checkout.source = BuildSource.DEFAULT.withAccess(access);
                 List<String> pins = landedSubmodules.stream()
                         .filter(landed -> landed.path().equals(submodule.path())
                                 || resolveUrl(landed).equals(resolvedUrls))

@@ -216,7 +216,9 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
                     repository,
                     new CommitFetcher(repository, outages, new Random(), fetchRetryTimeout, problems),
                     buildThreads);
-            return addOwnCheck(runner, request, guard.runBuild(runner, request, control, log, tests), control, log);
+            BuildRequest localRequest = request.withSource(repositories.addOwnUrls(request.source()));
+            return addOwnCheck(
+                    runner, localRequest, guard.runBuild(runner, localRequest, control, log, tests), control, log);
         } finally {
             repositories.releaseRepository(key);
         }

@@ -2,6 +2,7 @@ package io.mergeq.worker.command;
 
 import com.google.common.io.MoreFiles;
 import io.mergeq.config.BuildConfig;
+import io.mergeq.config.RepositoryUrls;
 import io.mergeq.config.SandboxConfig;
 import io.mergeq.config.WorkerRepositoryConfig;
 import io.mergeq.core.model.BuildSource;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -119,6 +121,26 @@ final class WorkerRepositories {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while deleting the mirrors in " + directory);
         }
+    }
+
+    /** Gives the URLs from which this worker fetches the rights of their repositories, because the coordinators do not know them. */
+    BuildSource addOwnUrls(BuildSource source) {
+        BuildSource.Access access = source.access();
+        return source.withAccess(
+                access.withKeys(addOwnKeys(access.forbiddenRepositories()), addOwnKeys(access.readableRepositories())));
+    }
+
+    private List<String> addOwnKeys(List<String> keys) {
+        List<String> allKeys = new ArrayList<>(keys);
+        if (keys.contains(BuildSource.Access.OWN_REPOSITORY)) {
+            allKeys.add(RepositoryUrls.computePathKey(config.repositoryUrl()));
+        }
+        for (WorkerRepositoryConfig repository : config.repositories()) {
+            if (keys.contains(RepositoryUrls.computePathKey(repository.url()))) {
+                repository.fetchUrl().map(RepositoryUrls::computePathKey).ifPresent(allKeys::add);
+            }
+        }
+        return allKeys;
     }
 
     /** Returns the repository of {@code source}, which the caller must have retained. It does not contact the remote. */

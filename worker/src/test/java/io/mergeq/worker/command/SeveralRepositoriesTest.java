@@ -2,7 +2,6 @@ package io.mergeq.worker.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -27,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One worker builds the cluster's own repository and others. Each build runs the command of its queue. */
 @RequiresSandbox
@@ -83,17 +84,61 @@ class SeveralRepositoriesTest {
         assertThat(runBuild(createSource(own, "", "cat lib/private"), own)).contains(SECRET, "mergeq: passed");
     }
 
-    /** An open bug: see journal/worker-repositories.md. The server's URL stands for a name that the code host redirects. */
-    @Test
-    void landedSubmoduleCannotNameAnotherRepositoryByItsFormerName() throws IOException {
+    /** The server's URL stands for a name that the code host redirects. */
+    @ParameterizedTest
+    @ValueSource(strings = {"refs/mergeq/fence", "refs/heads/mergeq/fence", "refs/mergeq/branches/stable/fence"})
+    void landedSubmoduleCannotNameAnotherRepositoryByItsFormerName(String fenceRef) throws IOException {
         try (GitHttpServer formerName = new GitHttpServer(tools)) {
             landSubmodule(formerName.getUrl());
+            tools.getCloneGit().runCommand("push", tools.getUrl(), "HEAD:" + fenceRef);
+            BuildSource source = createSource(own, "", "cat lib/private", tools);
 
-            String log = runBuild(createSource(own, "", "cat lib/private", tools), own);
+            assertThat(runBuild(source, own))
+                    .contains("mergeq: failed", "readable_repositories")
+                    .doesNotContain(SECRET);
 
-            assertThatThrownBy(() -> assertThat(log).doesNotContain(SECRET))
-                    .as("expected to fail")
-                    .isInstanceOf(AssertionError.class);
+            List<String> readable = List.of(RepositoryUrls.computePathKey(formerName.getUrl()));
+            assertThat(runBuild(source.withAccess(source.access().withKeys(List.of(), readable)), own))
+                    .contains(SECRET, "mergeq: passed");
+        }
+    }
+
+    @Test
+    void submoduleWithoutAQueueNeedsNoPermission() throws IOException {
+        landSubmodule("../tools/remote.git");
+
+        assertThat(runBuild(createSource(own, "", "cat lib/private", new TestRemote(directory.resolve("third"))), own))
+                .contains(SECRET, "mergeq: passed");
+    }
+
+    @Test
+    void relativeSubmoduleIsAlsoResolvedAgainstThePrimary() throws IOException {
+        TestRemote mirror = new TestRemote(directory.resolve("sibling"));
+        String commit = mirror.pushToMainline(Map.of("private", SECRET));
+        Files.move(Path.of(mirror.getUrl()), Path.of(own.getUrl()).resolveSibling("private.git"));
+        landSubmodule(own, "../private.git", commit);
+        BuildSource.Access access = new BuildSource.Access(
+                "", /* sharesWorkers= */ true, List.of("acme/private"), List.of(), "/host/acme/own");
+        BuildSource source = createSource(own, "", "cat lib/private");
+
+        assertThat(runBuild(source.withAccess(access), own))
+                .contains("is another repository of this cluster")
+                .doesNotContain(SECRET);
+    }
+
+    @Test
+    void submoduleCannotNameTheWorkersOwnMirrorOfAnotherRepository() throws IOException {
+        String commit = own.pushToMainline(Map.of("private", SECRET));
+        try (GitHttpServer mirror = new GitHttpServer(own)) {
+            fixture.close();
+            fixture = createFixture(mirror.getUrl());
+            landSubmodule(tools, mirror.getUrl(), commit);
+            BuildSource.Access access = new BuildSource.Access(
+                    "", /* sharesWorkers= */ true, List.of("acme/main", BuildSource.Access.OWN_REPOSITORY));
+
+            assertThat(runBuild(createSource(tools, "", "cat lib/private").withAccess(access), tools))
+                    .contains("is another repository of this cluster")
+                    .doesNotContain(SECRET);
         }
     }
 
@@ -176,11 +221,14 @@ class SeveralRepositoriesTest {
     }
 
     private void landSubmodule(String url) throws IOException {
-        String commit = tools.pushToMainline(Map.of("private", SECRET));
-        own.writeFiles(Map.of(".gitmodules", "[submodule \"lib\"]\npath = lib\nurl = " + url + "\n"));
-        Files.createDirectory(own.getCloneDirectory().resolve("lib"));
-        own.getCloneGit().runCommand("update-index", "--add", "--cacheinfo", "160000," + commit + ",lib");
-        own.commitAndPush(TestRemote.MAINLINE, "Add a submodule");
+        landSubmodule(own, url, tools.pushToMainline(Map.of("private", SECRET)));
+    }
+
+    private static void landSubmodule(TestRemote remote, String url, String commit) throws IOException {
+        remote.writeFiles(Map.of(".gitmodules", "[submodule \"lib\"]\npath = lib\nurl = " + url + "\n"));
+        Files.createDirectory(remote.getCloneDirectory().resolve("lib"));
+        remote.getCloneGit().runCommand("update-index", "--add", "--cacheinfo", "160000," + commit + ",lib");
+        remote.commitAndPush(TestRemote.MAINLINE, "Add a submodule");
     }
 
     private void assertPasses(TestRemote remote, String branch, String command) throws IOException {
@@ -202,12 +250,21 @@ class SeveralRepositoriesTest {
                 branch,
                 command,
                 null,
-                new BuildSource.Access("", /* sharesWorkers= */ true, keys));
+                new BuildSource.Access(
+                        "",
+                        /* sharesWorkers= */ true,
+                        keys,
+                        List.of(RepositoryUrls.computePathKey(remote.getUrl())),
+                        ""));
     }
 
     private ExecutorFixture createFixture() throws IOException {
+        return createFixture(own.getUrl());
+    }
+
+    private ExecutorFixture createFixture(String ownUrl) throws IOException {
         BuildConfig config = new BuildConfig(
-                own.getUrl(),
+                ownUrl,
                 Optional.of("false"),
                 ExecutorFixture.LONG_DURATION,
                 createSandbox("OWN_TOKEN=a"),
