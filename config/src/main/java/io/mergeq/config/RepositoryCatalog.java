@@ -70,6 +70,11 @@ public final class RepositoryCatalog {
         return config != null ? config : clusterRepository.inheritFor(repository);
     }
 
+    /** Returns whether a file configures the further repository that a queue's settings call {@code repository}. */
+    public boolean hasFile(String repository) {
+        return !repository.isEmpty() && configsByKey.containsKey(RepositoryUrls.computeKey(repository));
+    }
+
     /** Returns the repositories that have a file. */
     public Collection<RepositoryConfig> listConfigs() {
         return configsByKey.values();

@@ -23,6 +23,7 @@ import io.mergeq.coordinator.health.WorkerProblemCheck;
 import io.mergeq.coordinator.http.HttpServer;
 import io.mergeq.coordinator.jobs.JobClaimEndpoint;
 import io.mergeq.coordinator.jobs.JobScheduler;
+import io.mergeq.coordinator.landing.ReplacementCheck;
 import io.mergeq.coordinator.landing.StaleStateCheck;
 import io.mergeq.coordinator.logs.BuildLogReader;
 import io.mergeq.coordinator.logs.ClusterLogStore;
@@ -242,7 +243,8 @@ public final class CoordinatorNode implements AutoCloseable {
                         targetCommands,
                         new NodeDirectories(config.dataDirectory()),
                         new CodeHosts(),
-                        new StaleStateCheck()),
+                        new StaleStateCheck(),
+                        new ReplacementCheck(threads.createStepExecutor())),
                 catalog);
         addCloseAction(supervisor::close);
         return supervisor;

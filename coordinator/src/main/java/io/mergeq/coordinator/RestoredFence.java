@@ -1,5 +1,6 @@
 package io.mergeq.coordinator;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CodeHosts;
@@ -9,6 +10,7 @@ import io.mergeq.config.RepositoryCatalog;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.backup.RestoredQueue;
 import io.mergeq.coordinator.landing.FenceGuard;
+import io.mergeq.coordinator.landing.ForeignFences;
 import io.mergeq.coordinator.landing.LandingQueue;
 import io.mergeq.coordinator.landing.QueueLineage;
 import io.mergeq.coordinator.pullrequests.GitCredentialRefresher;
@@ -18,16 +20,19 @@ import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.model.FinalChange;
 import io.mergeq.core.model.QueueName;
+import io.mergeq.core.state.ClusterView;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.QueueRefs;
+import io.mergeq.git.landing.Fence;
 import io.mergeq.git.landing.FenceOwner;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.RemoteRefs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +61,10 @@ public final class RestoredFence {
             return List.of();
         }
         Mirror mirror = openMirror(config, "", configured.get());
-        return takeQueueFences(queue, QueueName.DEFAULT, configured.get(), mirror, clock);
+        List<String> fenceRefs =
+                new ArrayList<>(takeQueueFences(queue, QueueName.DEFAULT, configured.get(), mirror, clock));
+        fenceRefs.addAll(takeUnknownFences(queue, configured.get(), mirror, clock));
+        return fenceRefs;
     }
 
     /**
@@ -71,15 +79,15 @@ public final class RestoredFence {
         }
         RepositoryCatalog catalog = new RepositoryCatalog(config.repository().get(), Optional.of(configFile));
         Map<String, List<QueueView>> queuesByRepository = queue.getStore().getView().getCluster().getQueues().stream()
-                .filter(view -> !view.getName().equals(QueueName.DEFAULT)
-                        && !view.getSettings().isPattern())
+                .filter(view -> !view.getName().equals(QueueName.DEFAULT))
                 .collect(Collectors.groupingBy(view -> view.getSettings().repository()));
         queuesByRepository.forEach((id, views) -> {
             try {
                 RepositoryConfig repository = catalog.getConfig(id);
                 Mirror mirror = openMirror(config, id, repository);
                 mirror.listRemoteRefs("HEAD");
-                for (QueueView view : views) {
+                for (QueueView view :
+                        Iterables.filter(views, other -> !other.getSettings().isPattern())) {
                     try {
                         takeQueueFences(
                                 queue,
@@ -91,8 +99,12 @@ public final class RestoredFence {
                         errorsByQueue.put(view.getName().value(), String.valueOf(e.getMessage()));
                     }
                 }
+                if (!id.isEmpty()) {
+                    takeUnknownFences(queue, repository, mirror, clock);
+                }
             } catch (IOException | CodeHostException e) {
-                views.forEach(view -> errorsByQueue.put(view.getName().value(), String.valueOf(e.getMessage())));
+                views.forEach(
+                        view -> errorsByQueue.putIfAbsent(view.getName().value(), String.valueOf(e.getMessage())));
             }
         });
         return errorsByQueue;
@@ -121,9 +133,10 @@ public final class RestoredFence {
         Set<String> fenceRefs = new LinkedHashSet<>();
         for (String fenceRef : Lists.transform(LandingConfig.FENCE_REFS, mirror.getRefs()::getFenceRef)) {
             Optional<FenceOwner> predecessor = FenceOwner.readOwner(
-                            mirror, RemoteRefs.readRefs(mirror, fenceRef).fence())
-                    .filter(owner ->
-                            QueueLineage.getClusterLineage(owner.lineage()).equals(clusterLineage));
+                            mirror,
+                            RemoteRefs.readRefsWithOptionalMainline(mirror, fenceRef)
+                                    .fence())
+                    .filter(owner -> QueueLineage.isOfCluster(owner, clusterLineage));
             if (predecessor.isPresent()) {
                 queue.startEpochAfter(predecessor.get().epoch());
                 fenceRefs.add(fenceRef);
@@ -135,6 +148,38 @@ public final class RestoredFence {
                     .claimBeforeStart(clock);
         }
         return List.copyOf(fenceRefs);
+    }
+
+    /** Takes the fences that the old cluster holds in the repository of {@code mirror} for queues that the backup lacks, and returns their refs. */
+    private static List<String> takeUnknownFences(
+            RestoredQueue queue, RepositoryConfig repository, Mirror mirror, InstantSource clock) throws GitException {
+        String clusterLineage = CoordinatorConfig.getLineage(queue.getMetadata().clusterId());
+        List<String> fenceRefs = new ArrayList<>();
+        for (Map.Entry<String, Fence> entry :
+                ForeignFences.readAllFences(mirror).entrySet()) {
+            FenceOwner owner = entry.getValue().owner();
+            ClusterView cluster = queue.getStore().getView().getCluster();
+            if (owner != null
+                    && QueueLineage.isOfCluster(owner, clusterLineage)
+                    && QueueLineage.findQueue(cluster, clusterLineage, owner.lineage())
+                            .isEmpty()) {
+                queue.startEpochAfter(owner.epoch());
+                new FenceOwner(
+                                QueueLineage.getPlaceholderLineage(clusterLineage),
+                                queue.getStore().getView().getCluster().getEpoch())
+                        .claimFence(
+                                mirror,
+                                new LandingOptions(
+                                        LandingOptions.fromConfig(repository).commits(), entry.getKey()),
+                                new RemoteRefs(
+                                        "",
+                                        RemoteRefs.NO_COMMIT,
+                                        entry.getValue().commit()),
+                                clock.instant().getEpochSecond());
+                fenceRefs.add(entry.getKey());
+            }
+        }
+        return fenceRefs;
     }
 
     /** The state of a cluster that has not started. A claim only reads it. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import io.mergeq.api.AddQueueRequest;
 import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.ChangeState;
@@ -15,6 +16,7 @@ import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.backup.BackupArchive;
 import io.mergeq.coordinator.backup.RestoredQueue;
+import io.mergeq.coordinator.landing.ForeignFences;
 import io.mergeq.coordinator.landing.QueueLineage;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.state.QueueView;
@@ -30,6 +32,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -38,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts and restores a real coordinator with two queues, whose state contradicts only one of their fences. */
 class FencedQueuesTest {
@@ -174,6 +178,104 @@ class FencedQueuesTest {
                 assertThat(newOwner).isEqualTo(owner);
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterEpochOnOneFenceStopsThePushesOfTheOtherQueueUntilAnOperatorTakesItBack(boolean isDefaultFence)
+            throws IOException {
+        TestRemote taken = isDefaultFence ? main : tools;
+        TestRemote other = isDefaultFence ? tools : main;
+        String otherQueue = isDefaultFence ? "tools" : "default";
+        advanceFence(main, 1);
+        try (CoordinatorNode unused = CoordinatorNode.start(config)) {
+            client.cancelChange(isDefaultFence ? "in-main" : "in-tools");
+            Mirror mirror = Mirror.open(directory.resolve("successor"), taken.getUrl());
+            FenceOwner successor = new FenceOwner(CoordinatorConfig.getLineage(config.clusterId()), 1_000);
+            await().atMost(TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(() -> successor.claimFence(
+                            mirror, LandingOptions.DEFAULT, RemoteRefs.readRefs(mirror, RemoteRefs.FENCE_REF), 0));
+            if (!isDefaultFence) {
+                tools.pushToMainline(Map.of("direct", "1"));
+                tools.createBranch("late", Map.of("late", "1"));
+                assertThatThrownBy(() -> clientWithFewRetries
+                                .forQueue("tools")
+                                .submitBranch(new BranchSubmitRequest("late", "late")))
+                        .isInstanceOf(RuntimeException.class);
+                await().atMost(TIMEOUT).until(() -> readRemoteError("tools").contains("has been replaced"));
+            }
+
+            other.pushToMainline(Map.of("next", "1"));
+
+            await().atMost(TIMEOUT).until(() -> readRemoteError(otherQueue).contains("has been replaced"));
+            taken.getRemoteGit().runCommand("update-ref", RemoteRefs.FENCE_REF, TestRemote.MAINLINE);
+            await().atMost(TIMEOUT).until(() -> readRemoteError(otherQueue).isEmpty());
+        }
+    }
+
+    @Test
+    void restoreTakesTheFencesOfDeletedBranchesAndOfQueuesThatItsBackupLacks() throws IOException {
+        Path backup = directory.resolve("backup.zip");
+        try (CoordinatorNode unused = CoordinatorNode.start(config)) {
+            new BackupClient(cluster.createClientConfig()).downloadBackup(backup, BackupArchive::verifyArchive);
+        }
+        String lineage = CoordinatorConfig.getLineage(config.clusterId());
+        FenceOwner laterQueue = new FenceOwner(QueueLineage.computeLineage(lineage, new QueueName("later"), 99), 0);
+        FenceOwner otherCluster = new FenceOwner("other", 0);
+        List<Mirror> mirrors = List.of(
+                Mirror.open(directory.resolve("main-reader"), main.getUrl()),
+                Mirror.open(directory.resolve("tools-reader"), tools.getUrl()));
+        List<String> laterRefs = List.of("refs/mergeq/branches/later/fence", "refs/heads/mergeq/fence-later");
+        String otherRef = "refs/mergeq/branches/other/fence";
+        for (Mirror mirror : mirrors) {
+            for (String ref : Iterables.concat(laterRefs, List.of(otherRef))) {
+                (ref.equals(otherRef) ? otherCluster : laterQueue)
+                        .claimFence(
+                                mirror,
+                                new LandingOptions(LandingOptions.DEFAULT.commits(), ref),
+                                RemoteRefs.readRefs(mirror, ref),
+                                0);
+            }
+        }
+        tools.getRemoteGit().runCommand("update-ref", "-d", "refs/heads/" + TestRemote.MAINLINE);
+
+        try (RestoredQueue queue = RestoredQueue.loadBackup(backup, oldConfig)) {
+            assertThat(RestoredFence.takeFences(queue, oldConfig, InstantSource.system()))
+                    .containsAll(laterRefs);
+            assertThat(RestoredFence.takeOtherFences(
+                            queue, oldConfig, directory.resolve("coordinator.yaml"), InstantSource.system()))
+                    .isEmpty();
+        }
+
+        for (Mirror mirror : mirrors) {
+            assertThat(ForeignFences.readAllFences(mirror))
+                    .containsKeys(RemoteRefs.FENCE_REF, laterRefs.get(0), laterRefs.get(1), otherRef)
+                    .allSatisfy((ref, fence) ->
+                            assertThat(fence.owner().epoch() == 0).isEqualTo(ref.equals(otherRef)));
+        }
+    }
+
+    @Test
+    void restoredQueueOfADeletedBranchCanBeEmptiedAndRemoved() throws IOException {
+        Path backup = directory.resolve("backup.zip");
+        try (CoordinatorNode unused = CoordinatorNode.start(config)) {
+            new BackupClient(cluster.createClientConfig()).downloadBackup(backup, BackupArchive::verifyArchive);
+        }
+        tools.getRemoteGit().runCommand("update-ref", "-d", "refs/heads/" + TestRemote.MAINLINE);
+
+        try (CoordinatorNode unused = startRestoredNode(backup)) {
+            client.cancelChange("in-tools");
+            client.getQueues().removeQueue("tools");
+        }
+    }
+
+    private CoordinatorNode startRestoredNode(Path backup) throws IOException {
+        CoordinatorConfig restoredConfig = config.withDataDirectory(directory.resolve("restored"));
+        try (RestoredQueue queue = RestoredQueue.loadBackup(backup, restoredConfig)) {
+            CoordinatorStorage.createStorage(restoredConfig, queue.getStore());
+        }
+        return CoordinatorNode.start(restoredConfig);
     }
 
     private void advanceFence(TestRemote remote, int pushCount) throws IOException {

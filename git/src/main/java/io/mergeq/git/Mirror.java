@@ -216,6 +216,19 @@ public final class Mirror {
         fetcher.fetchCommits(commits);
     }
 
+    /** Like {@link #fetchCommits}, for values of a fence. They must be readable after the deletion of the mainline, which that method also fetches. */
+    public void fetchFences(Collection<String> commits) throws GitException {
+        try {
+            fetchCommits(commits);
+        } catch (GitException e) {
+            if (e instanceof GitTimeoutException
+                    || commits.isEmpty()
+                    || fetchRefs(List.copyOf(commits)).exitStatus() != 0) {
+                throw e;
+            }
+        }
+    }
+
     /** Like {@link #fetchCommits}, but returns false if the remote no longer has one of {@code commits}. */
     public boolean tryFetchCommits(Collection<String> commits) throws GitException {
         try {

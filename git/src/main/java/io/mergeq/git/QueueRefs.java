@@ -2,6 +2,8 @@ package io.mergeq.git;
 
 import io.mergeq.core.model.QueueSettings;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * The branch on which one queue lands, and the names of that queue's own refs. Those names depend only on the branch, so two queues
@@ -43,6 +45,20 @@ public record QueueRefs(String branch, boolean usesDefaultNames) {
         return defaultFenceRef.startsWith(ROOT)
                 ? getOwnRef(defaultFenceRef.substring(ROOT.length()))
                 : defaultFenceRef + "-" + encodeBranch();
+    }
+
+    /** Returns prefixes that cover the fences of all queues in a repository whose default branch has {@code defaultFenceRef}. */
+    public static List<String> listFencePrefixes(String defaultFenceRef) {
+        return defaultFenceRef.startsWith(ROOT)
+                ? List.of(defaultFenceRef, ROOT + "branches/")
+                : List.of(defaultFenceRef);
+    }
+
+    /** Returns whether {@link #getFenceRef} returns {@code ref} for some branch. */
+    public static boolean isFenceRef(String ref, String defaultFenceRef) {
+        String[] parts =
+                new QueueRefs("PLACEHOLDER", false).getFenceRef(defaultFenceRef).split("PLACEHOLDER", 2);
+        return ref.equals(defaultFenceRef) || ref.matches(Pattern.quote(parts[0]) + "[^/]+" + Pattern.quote(parts[1]));
     }
 
     /** Returns the mirror's copy of the mainline. It starts with {@link MirrorFiles#MAINLINE_REF}. */

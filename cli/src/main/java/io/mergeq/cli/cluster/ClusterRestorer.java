@@ -33,7 +33,7 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
      * @param mainlineCommit the last commit of the mainline that the backup knows; null without a repository
      * @param archivedDirectories the previous state of the coordinators
      * @param stateDirectory holds the restored state, and must be the data directory of {@code stateCoordinator}
-     * @param fenceRefs the refs on the remote that now keep the old cluster from landing on the default queue's branch
+     * @param fenceRefs the refs on the remote that now keep the old cluster from landing in the cluster's own repository
      * @param fenceErrors why the fence of each of these other queues could not be taken
      */
     record Report(

@@ -61,8 +61,10 @@ public final class RestoreCommand implements Callable<Integer> {
                     "To list the changes that landed since: git log --grep='^%s' %s..HEAD%n",
                     SquashedMessage.CHANGE_ID_PREFIX, report.mainlineCommit());
         }
-        report.fenceRefs()
-                .forEach(ref -> writer.println("Took the fence " + ref + ", so the old cluster lands nothing more."));
+        if (!report.fenceRefs().isEmpty()) {
+            writer.println("Took the fence " + String.join(", ", report.fenceRefs())
+                    + ", so the old cluster lands nothing more.");
+        }
         report.fenceErrors()
                 .forEach(error -> writer.printf(
                         "The old cluster can land in queue %s until this one reaches its repository: %s%n",

@@ -55,6 +55,8 @@ class MembershipIT {
                             .contains("without the survivors"));
             runMergeq("cluster", "recover", "coordinator-3", "coordinator-4", "--confirm", "--data-dir", root)
                     .assertSuccess();
+            waitUntil("the pause", () -> createClient().getQueueSummary().landingPause() != null);
+            createClient().getControls().resumeLanding();
             assertChangeLands(createClient(), "third");
             assertThat(cluster.runCommand("events", "--json").standardOutput()).contains("session_closed");
 

@@ -166,6 +166,8 @@ class RecoveryIT {
         runMergeq("cluster", "recover", "coordinator-2", "coordinator-3", "--confirm", "--data-dir", root)
                 .assertSuccess();
 
+        waitUntil("the pause", () -> client.getQueueSummary().landingPause() != null);
+        cluster.runCommand("resume").assertSuccess();
         assertChangeLands(client, "new");
         BuildDetail build = client.getChange("new").builds().get(0);
         assertThat(build.fundedAtMs() - confirmedAtMs)

@@ -225,7 +225,8 @@ final class LeaderTerm {
         ClusterView cluster = queue.getCluster();
         List<Command> pauses = EpochCommands.addressQueues(
                 cluster,
-                other -> lossTimeMs.isPresent() && other.countPendingAndHeldChanges() > 0,
+                // The lost entries may have had changes and controls of a queue that seems idle.
+                other -> lossTimeMs.isPresent(),
                 CommandVersions.widenPause(
                         new Control.PauseLanding(
                                 "recovered without a majority; repeat the controls that were lost, then resume",

@@ -85,7 +85,7 @@ record MembershipRoutes(MembershipService members, PeerDirectory peers) {
                                 + Instant.ofEpochMilli(timeMs) + " or later, is lost.")
                         .orElse(
                                 "Any request or verdict may be lost, and the queue may start empty; consider restoring a backup instead.")
-                + " If changes are pending, they are held and landing is paused: repeat the lost cancellations,"
+                + " Landing is paused, and pending changes are held: repeat the lost requests,"
                 + " run mergeq confirm for the other changes, and then mergeq resume; with several queues, pass --all-queues to both.";
     }
 }

@@ -40,7 +40,6 @@ public final class FenceGate implements WriteGate {
     private Instant updatedAt = Instant.MIN;
     private Duration updateDelay = Duration.ZERO;
     private @Nullable String firstFence;
-    private boolean hasOpened;
 
     public FenceGate(FenceGuard guard, Optional<HostRepository> host, InstantSource clock) {
         this.guard = guard;
@@ -85,11 +84,7 @@ public final class FenceGate implements WriteGate {
         if (firstFence == null) {
             firstFence = fence;
         }
-        // Two clusters that have landed nothing would otherwise take the fence from each other in turn.
-        Optional<String> refusal = (hasOpened && host.isPresent() && status == FenceStatus.FOREIGN_REPLACEABLE
-                        ? FenceStatus.FOREIGN
-                        : status)
-                .describeRefusal(fenceRef);
+        Optional<String> refusal = status.describeRefusal(fenceRef).or(guard::findReplacement);
         if (refusal.isPresent()) {
             return refusal;
         }
@@ -111,7 +106,7 @@ public final class FenceGate implements WriteGate {
 
     private void openGate() {
         open = true;
-        hasOpened = true;
+
         problem = null;
         closedAt = null;
         updateDelay = OPEN_POLL_INTERVAL;

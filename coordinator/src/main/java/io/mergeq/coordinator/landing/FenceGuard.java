@@ -5,23 +5,21 @@ import io.mergeq.core.model.FinalState;
 import io.mergeq.core.model.RulesVersion;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
-import io.mergeq.git.QueueRefs;
 import io.mergeq.git.history.MoveRecords;
 import io.mergeq.git.landing.Fence;
 import io.mergeq.git.landing.FenceOwner;
+import io.mergeq.git.landing.GitIntentRemote;
 import io.mergeq.git.landing.LandingOptions;
-import io.mergeq.git.landing.RefListing;
 import io.mergeq.git.landing.RemoteIdentity;
 import io.mergeq.git.landing.RemoteRefs;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides by the {@link FenceStatus}. A later epoch of a cluster takes the fence from an earlier one. Another cluster's fence is
- * taken only by a queue that has never landed a change, because that queue replaces a deleted one. Only the lander's thread may claim it.
+ * never taken: an operator first replaces it. Only the lander's thread may claim it.
  */
 public final class FenceGuard implements LandingGuard {
     private final LandingQueue queue;
@@ -29,9 +27,11 @@ public final class FenceGuard implements LandingGuard {
     private final LandingOptions options;
     private final String lineage;
     private final Optional<StaleStateCheck> clusterCheck;
+    private final ReplacementCheck replacements;
     private final AtomicReference<@Nullable String> claimRequest = new AtomicReference<>();
     private long claimedEpoch;
     private boolean isStateChecked;
+    private volatile boolean hasCheckedOtherFences;
 
     private record QueueState(
             long epoch,
@@ -44,7 +44,7 @@ public final class FenceGuard implements LandingGuard {
             int rulesVersion) {}
 
     public FenceGuard(LandingQueue queue, Mirror mirror, LandingOptions options, String lineage) {
-        this(queue, mirror, options, lineage, Optional.empty());
+        this(queue, mirror, options, lineage, Optional.empty(), new ReplacementCheck(Runnable::run));
     }
 
     /** A further queue has the default queue's check as {@code clusterCheck}, because only that fence covers the controls. */
@@ -53,7 +53,9 @@ public final class FenceGuard implements LandingGuard {
             Mirror mirror,
             LandingOptions options,
             String lineage,
-            Optional<StaleStateCheck> clusterCheck) {
+            Optional<StaleStateCheck> clusterCheck,
+            ReplacementCheck replacements) {
+        this.replacements = replacements;
         this.clusterCheck = clusterCheck;
         this.queue = queue;
         this.mirror = mirror;
@@ -71,7 +73,7 @@ public final class FenceGuard implements LandingGuard {
         }
         if (!isStateChecked) {
             FenceStatus status = classifyFence(readFence());
-            if (status.isNewerThanState()) {
+            if (status.isNewerThanState() || status == FenceStatus.FOREIGN) {
                 requireAllowedStatus(status);
             }
             isStateChecked = true;
@@ -81,7 +83,7 @@ public final class FenceGuard implements LandingGuard {
             return true;
         }
         // The state is read last, so that it has the intent of every fence up to this one.
-        RemoteRefs refs = RemoteRefs.readRefs(mirror, options.fenceRef());
+        RemoteRefs refs = readRefsForClaim();
         QueueState state = readState();
         // A claim could hide the landing of an open intent.
         if (!state.hasIntent()) {
@@ -97,21 +99,37 @@ public final class FenceGuard implements LandingGuard {
 
     /** Takes the fence for a restored queue. Its open intent does not matter, because a landed commit names its change. */
     public void claimBeforeStart(InstantSource clock) throws GitException {
-        claimFence(readState(), RemoteRefs.readRefs(mirror, options.fenceRef()), clock);
+        claimFence(readState(), readRefsForClaim(), clock);
+    }
+
+    /** The work of a deleted branch must still end. A remote without a default branch is rather an empty one behind a wrong URL. */
+    private RemoteRefs readRefsForClaim() throws GitException {
+        return mirror.getRefs().branch().isEmpty()
+                ? RemoteRefs.readRefs(mirror, options.fenceRef())
+                : RemoteRefs.readRefsWithOptionalMainline(mirror, options.fenceRef());
+    }
+
+    @Override
+    public boolean isBranchDeleted() throws GitException {
+        RemoteRefs refs = readRefsForClaim();
+        return !refs.hasMainline() && !new GitIntentRemote(mirror, options).isTipOutdated(refs);
     }
 
     private void claimFence(QueueState state, RemoteRefs refs, InstantSource clock) throws GitException {
         Fence fence = checkFence(state, refs.fence());
+        requireNoForeignFence(state);
         String oldCommit = state.commit();
         // A claim in another repository would make it pass for this cluster's.
-        if (oldCommit != null && !isOwnLineage(fence)) {
+        if (oldCommit != null && refs.hasMainline() && !isOwnLineage(fence)) {
             String tip = mirror.fetchMainline();
             checkMove(oldCommit, tip);
             if (state.hasChanges()) {
                 RemoteIdentity.requireSameRepository(mirror, options.fenceRef(), oldCommit, tip);
             }
         }
-        recordRemovedLandings(fence);
+        if (refs.hasMainline()) {
+            recordRemovedLandings(fence);
+        }
         new FenceOwner(lineage, state.epoch())
                 .claimFence(mirror, options, refs, clock.instant().getEpochSecond());
     }
@@ -125,21 +143,19 @@ public final class FenceGuard implements LandingGuard {
         return options.fenceRef();
     }
 
-    /** Returns the value of the fence on the remote, or an empty string. */
+    /** Returns the value of the fence on the remote, or an empty string. It outlasts the queue's branch. */
     String readFence() throws GitException {
-        return RemoteRefs.readRefs(mirror, options.fenceRef()).fence();
+        return RemoteRefs.readRefsWithOptionalMainline(mirror, options.fenceRef())
+                .fence();
     }
 
     /** Like {@link #readFence}, but this epoch's own fence needs no branch. The pull requests of a deleted branch must still be answered. */
     String readFenceForGate() throws GitException {
-        mirror.repairIfDamaged();
-        QueueRefs refs = mirror.getRefs();
-        RefListing listing = RefListing.readListing(mirror, List.of(refs.getRemoteRef(), options.fenceRef()));
-        String fence = listing.commitsByRef().getOrDefault(options.fenceRef(), "");
-        if (listing.findRefs(refs, options.fenceRef()).isEmpty() && classifyFence(fence) != FenceStatus.OWN) {
-            throw new GitException(RemoteRefs.describeAbsentMainline(refs));
+        RemoteRefs refs = RemoteRefs.readRefsWithOptionalMainline(mirror, options.fenceRef());
+        if (!refs.hasMainline() && classifyFence(refs.fence()) != FenceStatus.OWN) {
+            throw new GitException(RemoteRefs.describeAbsentMainline(mirror.getRefs()));
         }
-        return fence;
+        return refs.fence();
     }
 
     /** Compares {@code fence} with the current state. */
@@ -160,7 +176,7 @@ public final class FenceGuard implements LandingGuard {
 
     /** The fetch follows the read of {@code fence}, so the tip lacks a commit of that fence only after a force-push. */
     private void recordRemovedLandings(Fence fence) throws GitException {
-        if (isOwnLineage(fence) && fence.tip() != null) {
+        if (isOwnLineage(fence) && fence.tip() != null && !fence.tip().equals(RemoteRefs.NO_COMMIT)) {
             new MoveRecords(mirror).recordRemovedCommits(fence.tip(), mirror.fetchMainline());
         }
     }
@@ -170,6 +186,11 @@ public final class FenceGuard implements LandingGuard {
         String commit = readFence();
         Fence fence = checkFence(readState(), commit);
         return isOwnLineage(fence) ? fence.position() : 0;
+    }
+
+    @Override
+    public Fence omitOtherLog(Fence fence) {
+        return isOwnLineage(fence) ? fence : new Fence(fence.commit(), fence.owner(), null, 0, null);
     }
 
     @Override
@@ -189,8 +210,21 @@ public final class FenceGuard implements LandingGuard {
     public String createIntentId(String uniqueId, String expectedFence) throws GitException {
         QueueState state = readState();
         checkFence(state, expectedFence);
+        requireNoForeignFence(state);
+        requireNoRefusal(replacements.findReplacement(this, /* readsDefaultFence= */ true));
         return new FenceOwner(lineage, state.epoch())
                 .createIntentId(state.rulesVersion() >= RulesVersion.V5 ? Fence.SKIP_CI_PREFIX + uniqueId : uniqueId);
+    }
+
+    /** Returns the cause and the remedy if the fence of another queue has shown that this cluster was replaced. */
+    Optional<String> findReplacement() {
+        return replacements.findReplacement(this, /* readsDefaultFence= */ false);
+    }
+
+    /** Describes this queue's fence for the other queues, after it has shown {@link FenceStatus#LATER_EPOCH}. */
+    String describeReplacement() {
+        return "in the repository of queue " + queue.readState((view, submissions) -> view.getName()) + ", "
+                + FenceStatus.LATER_EPOCH.describeRefusal(options.fenceRef()).orElseThrow();
     }
 
     private Fence checkFence(QueueState state, String commit) throws GitException {
@@ -202,26 +236,24 @@ public final class FenceGuard implements LandingGuard {
     /** {@code state} must have been read after {@code fence}, whose position was committed before its push. */
     private FenceStatus classifyFence(QueueState state, Fence fence) {
         FenceOwner owner = fence.owner();
+        String clusterLineage = QueueLineage.getClusterLineage(lineage);
+        boolean isOwnCluster = owner != null && QueueLineage.isOfCluster(owner, clusterLineage);
+        boolean isReplaced = owner != null && isOwnCluster && owner.epoch() > state.epoch();
+        replacements.recordFence(this, isReplaced);
         if (owner == null) {
             return FenceStatus.AVAILABLE;
-        }
-        String clusterLineage = QueueLineage.getClusterLineage(lineage);
-        boolean isOwnCluster = clusterLineage.equals(QueueLineage.getClusterLineage(owner.lineage()));
-        if (isOwnCluster && owner.epoch() > state.epoch()) {
+        } else if (!isOwnCluster) {
+            return FenceStatus.FOREIGN;
+        } else if (isReplaced) {
             return FenceStatus.LATER_EPOCH;
         }
         if (!isOwnLineage(fence)) {
-            if (isOwnCluster
-                    && queue.readState((view, submissions) ->
+            // Otherwise the queue was removed, or a restore has lost it.
+            return queue.readState((view, submissions) ->
                                     QueueLineage.findQueue(view.getCluster(), clusterLineage, owner.lineage()))
-                            .isPresent()) {
-                return FenceStatus.OTHER_QUEUE;
-            }
-            // A restore loses the queues that were added after its backup, but their epoch has ended.
-            if (isOwnCluster && owner.epoch() < state.epoch()) {
-                return FenceStatus.AVAILABLE;
-            }
-            return state.hasLanded() ? FenceStatus.FOREIGN : FenceStatus.FOREIGN_REPLACEABLE;
+                            .isPresent()
+                    ? FenceStatus.OTHER_QUEUE
+                    : FenceStatus.AVAILABLE;
         }
         if (owner.epoch() < state.epoch()) {
             return FenceStatus.AVAILABLE;
@@ -233,7 +265,18 @@ public final class FenceGuard implements LandingGuard {
     }
 
     private void requireAllowedStatus(FenceStatus status) throws GitException {
-        Optional<String> refusal = status.describeRefusal(options.fenceRef());
+        requireNoRefusal(status.describeRefusal(options.fenceRef()));
+    }
+
+    /** Another cluster may use another ref for the same branch. Once this queue has landed there, that cluster is the one to stop. */
+    private void requireNoForeignFence(QueueState state) throws GitException {
+        if (!state.hasLanded() && !hasCheckedOtherFences) {
+            requireNoRefusal(ForeignFences.findRefusal(mirror, QueueLineage.getClusterLineage(lineage)));
+            hasCheckedOtherFences = true;
+        }
+    }
+
+    private static void requireNoRefusal(Optional<String> refusal) throws GitException {
         if (refusal.isPresent()) {
             throw new GitException(refusal.get());
         }

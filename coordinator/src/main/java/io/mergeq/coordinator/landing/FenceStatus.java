@@ -6,10 +6,9 @@ import java.util.Optional;
 public enum FenceStatus {
     /** This epoch wrote it. */
     OWN,
-    /** The fence is absent, or an operator, an early release or an earlier epoch of this cluster wrote it. */
+    /** The fence is absent, or an operator, an early release, an earlier epoch or a removed queue of this cluster wrote it. */
     AVAILABLE,
-    /** Another cluster wrote it. This queue has never landed a change, so it counts as the replacement of a deleted one. */
-    FOREIGN_REPLACEABLE,
+
     /** Another cluster wrote it. */
     FOREIGN,
     /** Another queue of this cluster wrote it, and still exists. */
@@ -27,14 +26,20 @@ public enum FenceStatus {
         return this == LATER_EPOCH || this == LATER_POSITION;
     }
 
+    /** Returns how an operator gives {@code fenceRef} of another cluster to this one. */
+    public static String describeTakeover(String fenceRef) {
+        return "stop that cluster and push any commit to that ref, as with 'git push --force origin HEAD:" + fenceRef
+                + "'";
+    }
+
     /** Returns the cause and the remedy if this cluster must not act while {@code fenceRef} has this status. */
     Optional<String> describeRefusal(String fenceRef) {
         return switch (this) {
-            case OWN, AVAILABLE, FOREIGN_REPLACEABLE -> Optional.empty();
+            case OWN, AVAILABLE -> Optional.empty();
             case FOREIGN ->
                 Optional.of("repository.url names another repository, or another cluster lands in this one: that"
                         + " cluster owns " + fenceRef
-                        + "; correct the URL, or stop that cluster and push any commit to that ref");
+                        + "; correct the URL, or " + describeTakeover(fenceRef));
             case OTHER_QUEUE ->
                 Optional.of("another queue of this cluster lands on this branch through another URL, and owns "
                         + fenceRef + "; cancel this queue's changes and remove it");

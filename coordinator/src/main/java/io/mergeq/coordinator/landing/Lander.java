@@ -378,7 +378,7 @@ public final class Lander {
         } catch (RuntimeException | StackOverflowError e) {
             // Unlike an error of the remote, it would recur for the same members.
             IntentOutcome outcome = repository.abandonIntent(intent, LandingDiagnosis.describeError(e));
-            return outcome.kind() == IntentOutcome.Kind.LANDED
+            return outcome.hasTakenEffect()
                     ? outcome
                     : new IntentOutcome(IntentOutcome.Kind.INCONCLUSIVE, outcome.message());
         } finally {
@@ -390,10 +390,10 @@ public final class Lander {
         IntentOutcome outcome = decideIntent(intent, state);
         recordPushes(outcome.kind() == IntentOutcome.Kind.LANDED ? 1 : PUSHES_PER_REFUSAL);
         List<ChangeId> changes = LandingUnit.listIds(state.units());
-        if (outcome.kind() == IntentOutcome.Kind.LANDED) {
+        if (outcome.hasTakenEffect()) {
             isolation.recordLanding(changes, clock.instant());
             reportRemoteError(state, isolation.describeProblem());
-            recorder.recordLanding(state, intent);
+            recorder.recordLanding(state, intent, outcome.kind() == IntentOutcome.Kind.LOST);
             fences.recordLanding(intent);
             return StepResult.RESOLVED;
         }

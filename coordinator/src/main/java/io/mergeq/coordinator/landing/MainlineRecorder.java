@@ -17,6 +17,7 @@ import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
@@ -51,7 +52,7 @@ public final class MainlineRecorder {
     }
 
     MainlineRecorder(LandingQueue queue, LandingRepository repository, LandingGuard guard, Supplier<String> intentIds) {
-        this.rollbacks = new RollbackDetector(queue, repository);
+        this.rollbacks = new RollbackDetector(queue, repository, guard);
         this.repair = new RollbackRepair(repository, guard, intentIds);
         this.guard = guard;
         this.queue = queue;
@@ -109,7 +110,9 @@ public final class MainlineRecorder {
 
     /** Follows the claim of the fence. Records the predecessor's last landings, or that none remains to be recorded. */
     void recordFence(LandingState state) throws GitException {
-        String tip = repository.fetchMainline();
+        String oldCommit = state.commit();
+        // A deleted branch has no landings to record, and its changes can be cancelled only after this command.
+        String tip = oldCommit != null && guard.isBranchDeleted() ? oldCommit : repository.fetchMainline();
         if (tip.equals(state.commit())) {
             long position = state.supportsPositions() ? guard.readFencePosition() : 0;
             queue.executeCommand(new MainlineCommand.RecordFence(state.epoch(), tip, position));
@@ -198,10 +201,18 @@ public final class MainlineRecorder {
         return commands;
     }
 
-    /** Completes {@code intent} together with its edit of the jobs, so that no change fails on the results of the old ones. */
-    void recordLanding(LandingState state, LandingIntent intent) throws GitException {
+    /**
+     * Completes {@code intent} together with its edit of the jobs, so that no change fails on the results of the old ones.
+     *
+     * @param isLost whether the mainline lacks the commits. The same log entry then opens a rollback, so that no read confirms them
+     */
+    void recordLanding(LandingState state, LandingIntent intent, boolean isLost) throws GitException {
+        Optional<MainlineCommand> rollback = isLost && state.supportsPositions()
+                ? rollbacks.createRollbackOfIntent(intent, state.changes())
+                : Optional.empty();
         List<MainlineCommand> commands = new ArrayList<>(ContainerRebases.createCommands(queue, repository, intent));
         commands.add(new MainlineCommand.CompleteLanding(intent.id()));
+        rollback.ifPresent(commands::add);
         try {
             commands.addAll(createJobCommands(state, intent.getTipCommit()));
         } catch (ConfigException | GitException e) {

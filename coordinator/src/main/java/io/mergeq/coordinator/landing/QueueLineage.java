@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.state.ClusterView;
 import io.mergeq.core.state.QueueView;
+import io.mergeq.git.landing.FenceOwner;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 
@@ -27,6 +28,16 @@ public final class QueueLineage {
     public static String getClusterLineage(String lineage) {
         int index = lineage.indexOf(SEPARATOR);
         return index < 0 ? lineage : lineage.substring(0, index);
+    }
+
+    /** Returns whether any queue of the cluster with {@code clusterLineage}, in any epoch, is {@code owner}. */
+    public static boolean isOfCluster(FenceOwner owner, String clusterLineage) {
+        return getClusterLineage(owner.lineage()).equals(clusterLineage);
+    }
+
+    /** Returns the lineage under which a restore holds the fence of a queue that its backup lacks. No queue has it. */
+    public static String getPlaceholderLineage(String clusterLineage) {
+        return clusterLineage + SEPARATOR + "restore";
     }
 
     /** Returns the existing queue of {@code cluster} that has {@code lineage}. */

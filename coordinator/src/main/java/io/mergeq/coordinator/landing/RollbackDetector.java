@@ -1,11 +1,13 @@
 package io.mergeq.coordinator.landing;
 
-import com.google.common.collect.Lists;
 import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.FinalChange;
+import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.LandingIntent;
 import io.mergeq.core.model.LandingRange;
 import io.mergeq.core.model.MainlineRollback;
+import io.mergeq.core.model.Submission;
 import io.mergeq.core.model.Verdict;
 import io.mergeq.git.GitException;
 import io.mergeq.git.landing.Fence;
@@ -15,6 +17,9 @@ import io.mergeq.git.landing.RemoteRefs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * Tells three causes of an unexpected tip apart. After a push, the fence keeps its position. After a rollback, it has an earlier one. After
  * a read from a replica that lags, the server that takes pushes has other refs. See journal/remote-rollback.md.
  */
-record RollbackDetector(LandingQueue queue, LandingRepository repository) {
+record RollbackDetector(LandingQueue queue, LandingRepository repository, LandingGuard guard) {
     private static final Logger LOGGER = LoggerFactory.getLogger(RollbackDetector.class);
     private static final int MAX_NAMED_CHANGES = 100;
 
@@ -45,7 +50,7 @@ record RollbackDetector(LandingQueue queue, LandingRepository repository) {
             return Result.CURRENT;
         }
         RemoteRefs refs = remote.readRefs();
-        Fence fence = remote.readFence(refs.fence());
+        Fence fence = guard.omitOtherLog(remote.readFence(refs.fence()));
         String newBranch = isFastForward ? null : findNewBranch(state, refs, fence);
         // An operator may repair the refs one by one, so the return of the fence alone ends no rollback.
         boolean isRolledBack = newBranch != null
@@ -119,39 +124,78 @@ record RollbackDetector(LandingQueue queue, LandingRepository repository) {
         if (!history.tryFetchCommit(oldCommit) || !history.sharesHistory(tip, oldCommit)) {
             repository.requireSameRepository(oldCommit, tip);
         }
-        List<ChangeOutcome> lostLandings = Lists.reverse(history.findLostLandings(
-                oldCommit,
-                tip,
-                () -> queue.streamLandedChanges().map(FinalChange::outcome).iterator()));
-        MainlineRollback rollback = new MainlineRollback(
-                tip,
-                newBranch,
-                createRanges(lostLandings),
-                lostLandings.stream()
-                        .limit(MAX_NAMED_CHANGES)
-                        .map(landing -> landing.spec().id())
-                        .toList(),
-                null);
+        MainlineRollback rollback = createRollback(tip, newBranch, findLostLandings(oldCommit, tip));
         if (queue.executeCommand(new MainlineCommand.SetRollback(oldCommit, rollback))) {
             LOGGER.warn(
                     "The remote has moved back from {} to {}, and lacks {} landed changes: {}",
                     oldCommit,
                     tip,
-                    lostLandings.size(),
+                    rollback.countLostChanges(),
                     rollback.lostChanges());
         }
     }
 
-    /** {@code landings} are in the order of the mainline. */
-    private static List<LandingRange> createRanges(List<ChangeOutcome> landings) {
+    /** Returns the command that follows the completion of the open {@code intent}, whose fence the remote had without its commits, unless they have arrived. */
+    Optional<MainlineCommand> createRollbackOfIntent(LandingIntent intent, List<Submission> changes)
+            throws GitException {
+        IntentRemote remote = repository.findFencedRemote().orElseThrow();
+        try {
+            // The leader that created the commits may never return, and the repair needs them.
+            remote.reproduceCommits(intent, changes);
+        } catch (GitException e) {
+            LOGGER.debug("Cannot reproduce the commits of intent {}", intent.id(), e);
+        }
+        RemoteRefs refs = remote.readRefsWithOptionalMainline();
+        if (remote.containsCommit(refs, intent.getTipCommit())) {
+            return Optional.empty();
+        }
+        SortedMap<Long, ChangeId> lostIds = new TreeMap<>();
+        if (refs.hasMainline() && !remote.containsCommit(refs, intent.baseCommit())) {
+            lostIds.putAll(findLostLandings(intent.baseCommit(), refs.tip()));
+        }
+        long index = queue.readState((view, submissions) -> view.getFinalCount(FinalState.LANDED));
+        for (LandingIntent.Member member : intent.members()) {
+            if (!remote.containsCommit(refs, member.commit())) {
+                lostIds.put(index, member.change());
+            }
+            index++;
+        }
+        LOGGER.warn("The fence records intent {}, but the mainline at {} lacks its commits", intent.id(), refs.tip());
+        return Optional.of(
+                new MainlineCommand.SetRollback(intent.getTipCommit(), createRollback(refs.tip(), null, lostIds)));
+    }
+
+    /** Returns the changes that the move from {@code oldCommit} to {@code tip} loses, by their mainline indexes. */
+    private SortedMap<Long, ChangeId> findLostLandings(String oldCommit, String tip) throws GitException {
+        SortedMap<Long, ChangeId> lostIds = new TreeMap<>();
+        repository
+                .getHistory()
+                .findLostLandings(
+                        oldCommit,
+                        tip,
+                        () -> queue.streamLandedChanges()
+                                .map(FinalChange::outcome)
+                                .iterator())
+                .forEach(landing -> lostIds.put(
+                        ((Verdict.Landed) landing.verdict()).mainlineIndex(),
+                        landing.spec().id()));
+        return lostIds;
+    }
+
+    private static MainlineRollback createRollback(
+            String tip, @Nullable String newBranch, SortedMap<Long, ChangeId> lostIds) {
         List<LandingRange> ranges = new ArrayList<>();
-        for (ChangeOutcome landing : landings) {
-            long index = ((Verdict.Landed) landing.verdict()).mainlineIndex();
+        for (long index : lostIds.keySet()) {
             boolean isAdjacent =
                     !ranges.isEmpty() && ranges.get(ranges.size() - 1).endIndex() == index;
             ranges.add(new LandingRange(
                     isAdjacent ? ranges.remove(ranges.size() - 1).startIndex() : index, index + 1));
         }
-        return ranges;
+        return new MainlineRollback(
+                tip,
+                newBranch,
+                ranges,
+                lostIds.values().stream().limit(MAX_NAMED_CHANGES).toList(),
+                null);
     }
 }

@@ -134,6 +134,7 @@ final class ManagedQueue {
                         && (current.needsLeader()
                                 || isStartRequested
                                 || current.settings().usesCodeHost()
+                                || CodeHostRequirement.isRecordingDue(current, repository)
                                 || repository.getConfig().codeHost().isPresent()));
         QueueServices started = services;
         if (started == null) {
@@ -158,7 +159,7 @@ final class ManagedQueue {
         }
         boolean hasDuty = started.getCi().filter(CiService::hasBranches).isPresent()
                 || started.awaitsStateCheck()
-                || (isLeader && current.needsLeader())
+                || (isLeader && (current.needsLeader() || CodeHostRequirement.isRecordingDue(current, repository)))
                 || (isLeader && !started.getGate().isOpen() && !current.hasRemoteError());
         // A coordinator that has stopped leading closes its gate.
         if (isBusy

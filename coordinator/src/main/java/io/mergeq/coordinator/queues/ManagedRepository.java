@@ -16,6 +16,7 @@ final class ManagedRepository {
     private final NodeContext node;
     private final String id;
     private final RepositoryConfig config;
+    private final boolean hasFile;
     private final CompletableFuture<Void> predecessorsClosed;
     private final Executor stepExecutor;
     private final Executor requestExecutor;
@@ -27,7 +28,12 @@ final class ManagedRepository {
 
     /** {@code id} is the {@code repository} of its queues' settings. */
     ManagedRepository(
-            NodeContext node, String id, RepositoryConfig config, CompletableFuture<Void> predecessorsClosed) {
+            NodeContext node,
+            String id,
+            RepositoryConfig config,
+            boolean hasFile,
+            CompletableFuture<Void> predecessorsClosed) {
+        this.hasFile = hasFile;
         this.node = node;
         this.id = id;
         this.config = config;
@@ -44,6 +50,11 @@ final class ManagedRepository {
 
     RepositoryConfig getConfig() {
         return config;
+    }
+
+    /** Returns whether {@link #getConfig} comes from a file of this repository. */
+    boolean hasFile() {
+        return hasFile;
     }
 
     Executor getStepExecutor() {
@@ -76,7 +87,7 @@ final class ManagedRepository {
 
     OpenRepository openRepository() throws IOException {
         queues.forEach(queue ->
-                CodeHostRequirement.requireConfig(node, queue.getSummary().settings(), config));
+                CodeHostRequirement.requireConfig(node, queue.getSummary().settings(), this));
         predecessorsClosed.join();
         synchronized (this) {
             if (isClosed) {

@@ -4,6 +4,7 @@ import io.mergeq.codehost.CodeHosts;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.health.ClusterHealth;
+import io.mergeq.coordinator.landing.ReplacementCheck;
 import io.mergeq.coordinator.landing.StaleStateCheck;
 import io.mergeq.coordinator.lease.RunInputs;
 import io.mergeq.coordinator.logs.BuildLogReader;
@@ -27,7 +28,8 @@ public record NodeContext(
         CommandScheduler targetCommands,
         NodeDirectories directories,
         CodeHosts codeHosts,
-        StaleStateCheck defaultStateCheck) {
+        StaleStateCheck defaultStateCheck,
+        ReplacementCheck replacements) {
     String getClusterLineage() {
         return CoordinatorConfig.getLineage(config.clusterId());
     }

@@ -5,6 +5,8 @@ import io.mergeq.api.ApiException;
 import io.mergeq.config.RepositoryCatalog;
 import io.mergeq.config.RepositoryUrls;
 import io.mergeq.config.Values;
+import io.mergeq.coordinator.landing.FenceStatus;
+import io.mergeq.coordinator.landing.ForeignFences;
 import io.mergeq.coordinator.landing.QueueLineage;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.QueueSettings;
@@ -112,11 +114,25 @@ public final class QueueDefinitions {
         RefListing listing = RefListing.readListing(
                 mirror,
                 settings.isPattern()
-                        ? List.of()
+                        ? List.of(namedRefs
+                                .getRemoteRef()
+                                .substring(0, namedRefs.getRemoteRef().indexOf('*')))
                         : List.of(namedRefs.getRemoteRef(), namedRefs.getFenceRef(defaultFenceRef), defaultFenceRef));
         if (settings.isPattern()) {
+            requireNoForeignFence(
+                    node,
+                    mirror,
+                    listing.listBranches().stream()
+                            .filter(branch -> settings.matchBranch(branch) != null)
+                            .toList());
             return settings;
         }
+        listing.findSymbolicTarget(settings.branch()).ifPresent(target -> {
+            throw ApiException.forField(
+                    "branch",
+                    settings.branch() + " is a symbolic ref to " + target
+                            + ", and a branch has only one queue; use the queue of " + target + ", or add one");
+        });
         String branch = normalizeBranch(listing.findRefs(namedRefs, defaultFenceRef)
                 .orElseThrow(() -> ApiException.forField(
                         "branch",
@@ -151,7 +167,18 @@ public final class QueueDefinitions {
                 .ifPresent(owner -> {
                     throw createDuplicateError(branch, owner);
                 });
+        requireNoForeignFence(node, mirror, List.of(branch));
         return resolved;
+    }
+
+    private static void requireNoForeignFence(NodeContext node, Mirror mirror, List<String> branches)
+            throws GitException {
+        ForeignFences.findOwnedRef(mirror, branches, node.getClusterLineage()).ifPresent(ref -> {
+            throw ApiException.forField(
+                    "repository",
+                    "has a branch on which another cluster lands: that cluster owns " + ref
+                            + "; correct the URL and the branch, or " + FenceStatus.describeTakeover(ref));
+        });
     }
 
     private static ApiException createDuplicateError(String branch, QueueName owner) {

@@ -88,7 +88,8 @@ final class QueueRegistry {
         Set<String> outdatedIds = isCatalogModified
                 ? Set.copyOf(Maps.filterValues(
                                 repositories,
-                                repository -> !repository.getConfig().equals(catalog.getConfig(repository.getId())))
+                                repository -> !repository.getConfig().equals(catalog.getConfig(repository.getId()))
+                                        || repository.hasFile() != catalog.hasFile(repository.getId()))
                         .keySet())
                 : Set.of();
         queues.values()
@@ -138,7 +139,7 @@ final class QueueRegistry {
 
     private ManagedRepository getRepository(String id) {
         return repositories.computeIfAbsent(
-                id, unused -> new ManagedRepository(node, id, catalog.getConfig(id), closing));
+                id, unused -> new ManagedRepository(node, id, catalog.getConfig(id), catalog.hasFile(id), closing));
     }
 
     /** Stopping waits for running commands, so it does not happen on the caller's thread. */

@@ -77,7 +77,7 @@ public final class QueueServices implements Closeable {
     private WriteGate gate = WriteGate.OPEN;
 
     private QueueServices(NodeContext node, ManagedRepository managed, QueueSummary queue) throws IOException {
-        CodeHostRequirement.requireConfig(node, queue.settings(), managed.getConfig());
+        CodeHostRequirement.requireConfig(node, queue.settings(), managed);
         this.node = node;
         this.managed = managed;
         this.repository = managed.openRepository();
@@ -107,7 +107,8 @@ public final class QueueServices implements Closeable {
                 mirror,
                 options,
                 lineage,
-                isDefaultQueue() ? Optional.empty() : Optional.of(node.defaultStateCheck()));
+                isDefaultQueue() ? Optional.empty() : Optional.of(node.defaultStateCheck()),
+                node.replacements());
         MainlineRecorder recorder = new MainlineRecorder(landingQueue, mirror, inspector, options, fence);
         this.branches = BranchService.start(
                 getNodeConfig(),
@@ -119,6 +120,7 @@ public final class QueueServices implements Closeable {
                 health,
                 tasks,
                 managed.getRequestExecutor());
+        resources.register(() -> node.replacements().removeGuard(fence));
         resources.register(health::removeChecks);
         resources.register(targets::close);
         resources.register(branches::close);
@@ -128,7 +130,7 @@ public final class QueueServices implements Closeable {
             throws IOException {
         QueueServices services = new QueueServices(node, repository, queue.get());
         try {
-            CodeHostRequirement.startRecording(node.cluster(), queue.get(), services.config, services.tasks);
+            CodeHostRequirement.startRecording(node.cluster(), queue.get(), repository, services.tasks);
             services.startServices();
             if (services.ci.isEmpty()) {
                 services.health.addCheck(HealthProblem.Kind.CI_RUN_STUCK, () -> services.findMissingCi(queue.get()));
@@ -290,6 +292,9 @@ public final class QueueServices implements Closeable {
                 InstantSource.system());
         boolean needsGate = codeHost.isPresent() || node.hasLauncher();
         gate = needsGate ? fenceGate : WriteGate.OPEN;
+        if (isDefaultQueue()) {
+            node.replacements().setDefaultGuard(fence);
+        }
         stateCheck = Optional.of(isDefaultQueue() ? node.defaultStateCheck() : new StaleStateCheck());
         FenceMonitor.start(
                 service,

@@ -25,6 +25,7 @@ record QueueSummary(
         QueueSettings settings,
         long firstSequence,
         long controlVersion,
+        int rulesVersion,
         @Nullable String commit,
         boolean hasLanded,
         boolean hasWork,
@@ -32,14 +33,13 @@ record QueueSummary(
         boolean hasRemoteError,
         boolean needsCi) {
     /** Stands for the default queue until the state has been read. */
-    static final QueueSummary INITIAL =
-            new QueueSummary(QueueName.DEFAULT, QueueSettings.INITIAL, 0, 0, null, false, false, false, false, false);
+    static final QueueSummary INITIAL = new QueueSummary(
+            QueueName.DEFAULT, QueueSettings.INITIAL, 0, 0, 0, null, false, false, false, false, false);
 
     static QueueSummary fromView(QueueView queue) {
         MainlineView mainline = queue.getMainline();
         boolean hasRemoteError = mainline.getRemoteError() != null;
         boolean needsRemote = mainline.getCommit() == null
-                || queue.getLedger().getCi().adoption() == CiLedger.Adoption.BLOCKING
                 || queue.getControls().fenceEpoch() != queue.getCluster().getEpoch()
                 || (queue.getNextSequence() > 0 && mainline.getFencePosition() < mainline.getPosition());
         return new QueueSummary(
@@ -47,13 +47,17 @@ record QueueSummary(
                 queue.getSettings(),
                 queue.getFirstSequence(),
                 queue.getControlVersion(),
+                queue.getRulesVersion(),
                 mainline.getCommit(),
                 queue.getFinalCount(FinalState.LANDED) > 0,
                 queue.countPendingAndHeldChanges() > 0
                         || !queue.getLedger().getRuns().isEmpty()
                         || mainline.getIntent() != null
                         || mainline.getRollbacks().openRollback() != null,
-                mainline.getBreakage() != null || (needsRemote && !hasRemoteError),
+                mainline.getBreakage() != null
+                        // No queue builds before the adoption, so an earlier error must not end the attempts.
+                        || queue.getLedger().getCi().adoption() == CiLedger.Adoption.BLOCKING
+                        || (needsRemote && !hasRemoteError),
                 hasRemoteError,
                 queue.getLedger().getJobs().usesTeamCi()
                         || !queue.getLedger().listCiRuns().isEmpty());
@@ -65,6 +69,7 @@ record QueueSummary(
                 && settings.hasSameMainline(other)
                 && settings.usesDefaultRefs() == other.usesDefaultRefs()
                 && settings.usesCodeHost() == other.usesCodeHost()
+                && settings.usesRepositoryFile() == other.usesRepositoryFile()
                 && Objects.equals(
                         settings.overrides().mergeMethod(), other.overrides().mergeMethod())
                 && Objects.equals(

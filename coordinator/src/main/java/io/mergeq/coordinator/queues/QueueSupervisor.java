@@ -116,13 +116,14 @@ public final class QueueSupervisor implements QueueDirectory, AutoCloseable {
                 || node.config().repository().orElseThrow().isShadow()) {
             throw new ApiException(ErrorCode.PERMISSION_DENIED, "in shadow mode a cluster has only the default queue");
         }
+        int rulesVersion = node.cluster().readState(QueueView::getRulesVersion).join();
         return callWithTimeout(
                 repository,
                 () -> QueueDefinitions.resolveBranch(
                         node,
                         repository.openRepository(),
                         name,
-                        CodeHostRequirement.applyTo(settings.withMainline(id, branch), repository.getConfig())));
+                        CodeHostRequirement.applyTo(settings.withMainline(id, branch), repository, rulesVersion)));
     }
 
     @Override

@@ -109,7 +109,7 @@ class EpochTest {
         submitChanges("new", 10);
         cluster.loop.advanceTime(400_000);
 
-        assertThat(cluster.getLandedCount()).isEqualTo(hasPendingChanges ? 0 : VirtualCluster.BUDGET);
+        assertThat(cluster.getLandedCount()).isZero();
     }
 
     @ParameterizedTest

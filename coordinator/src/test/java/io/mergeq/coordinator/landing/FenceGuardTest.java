@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.LandingIntent;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.QueueSettings;
 import io.mergeq.core.model.Verdict;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.FenceOwner;
+import io.mergeq.git.landing.GitIntentRemote;
+import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.landing.RemoteRefs;
 import io.mergeq.git.testing.TestRemote;
@@ -118,11 +122,40 @@ class FenceGuardTest {
         assertThat(queue.getMainline().getCommit()).isEqualTo(recordedTip);
     }
 
-    @Test
-    void newClusterReplacesAnotherOneOnTheSameHistory() throws IOException {
+    /** The other cluster may have a code host, or may have added its queue while another branch was the default one. */
+    @ParameterizedTest
+    @ValueSource(strings = {"refs/mergeq/fence", "refs/heads/mergeq/fence", "refs/mergeq/branches/main/fence"})
+    void newClusterReplacesAnotherOneOnlyAfterAnOperatorsPush(String fenceRef) throws IOException {
+        LandingOptions ownOptions = queue.options;
+        queue.options = new LandingOptions(ownOptions.commits(), fenceRef);
         queue.claimFence(new FenceOwner("other", 7));
+        queue.options = ownOptions;
+        queue.submitChange("first", "x/first", "first");
+        queue.runBuilds("first");
 
+        assertThat(queue.runStep()).isEqualTo(Lander.StepResult.BACK_OFF);
+        assertThat(queue.getMainline().getRemoteError())
+                .contains("another cluster", "git push --force origin HEAD:" + fenceRef);
+
+        queue.remote.getCloneGit().runCommand("push", "--force", queue.remote.getUrl(), "HEAD:" + fenceRef);
+        queue.runLander();
+        queue.assertLanded("first");
+    }
+
+    /** The removed queue's position is higher than this one's. */
+    @Test
+    void fenceOfARemovedQueueShowsARollback() throws IOException {
+        String oldTip = queue.getMainline().getCommit();
+        pushFenceOfRemovedQueue();
+        String oldFence = queue.remote.resolveRevision(RemoteRefs.FENCE_REF);
         queue.landChange("first");
+        queue.remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", oldTip);
+        queue.remote.getRemoteGit().runCommand("update-ref", RemoteRefs.FENCE_REF, oldFence);
+
+        queue.runLander();
+
+        assertThat(queue.getMainline().getRollbacks().openRollback().lostChanges())
+                .containsExactly(new ChangeId("first"));
     }
 
     @Test
@@ -251,12 +284,10 @@ class FenceGuardTest {
     }
 
     @Test
-    void positionOfAnotherClusterDoesNotMakeTheStateLookOld() throws IOException {
-        LandingFixture.Backup newCluster = queue.createBackup();
-        queue.landChange("first");
-        newCluster.revertDisks();
+    void positionOfARemovedQueueDoesNotMakeTheStateLookOld() throws IOException {
         Mirror mirror = queue.openMirror();
-        FenceGuard guard = new FenceGuard(queue, mirror, queue.options, "new");
+        pushFenceOfRemovedQueue();
+        FenceGuard guard = new FenceGuard(queue, mirror, queue.options, "own");
 
         guard.requestClaim(guard.readFence());
         guard.excludePredecessor(0, InstantSource.fixed(LandingFixture.LANDER_START_TIME));
@@ -266,5 +297,18 @@ class FenceGuardTest {
 
     private RemoteRefs readRefs(Mirror mirror) throws IOException {
         return RemoteRefs.readRefs(mirror, queue.options.fenceRef());
+    }
+
+    private void pushFenceOfRemovedQueue() throws IOException {
+        new GitIntentRemote(queue.openMirror(), queue.options)
+                .pushAbandonment(new LandingIntent(
+                        new FenceOwner(QueueLineage.computeLineage("own", new QueueName("removed"), 5), 0)
+                                .createIntentId("old"),
+                        queue.getMainline().getCommit(),
+                        "",
+                        1,
+                        List.of(),
+                        100,
+                        "refs/heads/main"));
     }
 }

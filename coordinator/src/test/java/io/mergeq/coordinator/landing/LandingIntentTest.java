@@ -9,8 +9,11 @@ import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.FinalState;
 import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.LandingRange;
+import io.mergeq.core.model.MainlineRollback;
 import io.mergeq.core.model.Submission;
 import io.mergeq.core.model.Verdict;
+import io.mergeq.core.state.RollbackState;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.Git;
 import io.mergeq.git.Mirror;
@@ -28,6 +31,8 @@ import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LandingIntentTest {
     private LandingFixture queue;
@@ -134,6 +139,68 @@ class LandingIntentTest {
         assertThat(Path.of(queue.remote.getUrl(), "killed")).exists();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pushThatMovesOnlyTheFenceIsNeverConfirmed(boolean replacesLeader) throws IOException {
+        tearNextPush(RemoteRefs.FENCE_REF);
+        LandingState state = beginLanding();
+        if (replacesLeader) {
+            assertThat(pushAsOtherLeader(state)).isEqualTo(IntentOutcome.Kind.LOST);
+            queue.remote.getRemoteGit().runCommand("gc", "--prune=now");
+            queue.replaceLeader();
+        }
+
+        queue.runStep();
+
+        assertThat(queue.getMainline().getRollbacks().openRollback())
+                .isEqualTo(new MainlineRollback(
+                        state.commit(),
+                        null,
+                        List.of(new LandingRange(0, 2)),
+                        state.intent().getChanges(),
+                        null));
+        queue.runLander();
+        assertThat(queue.remote.listLandedChangeIds()).isEmpty();
+        queue.applyCommand(new Control.ResolveRollback(state.commit(), MainlineRollback.Action.PUSH, "admin"));
+        queue.runLander();
+        queue.assertLanded("a", "b");
+        assertThat(queue.getMainline().getRollbacks()).isEqualTo(RollbackState.EMPTY);
+    }
+
+    @Test
+    void pushThatMovesOnlyTheMainlineLandsBeforeAChangeCanBeCancelled() throws IOException {
+        tearNextPush("refs/heads/main");
+        beginLanding();
+
+        queue.runStep();
+
+        assertThat(queue.cancelChange("b")).isNotNull();
+        queue.assertLanded("a", "b");
+        queue.landChange("c");
+        queue.assertLanded("a", "b", "c");
+    }
+
+    @Test
+    void rewindIntoAnUnconfirmedPushLosesOnlyTheRemovedMembers() throws IOException {
+        pushAsOtherLeader(beginLanding());
+        queue.remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", "main~");
+
+        queue.runLander();
+
+        assertThat(queue.getMainline().getRollbacks().openRollback().lostLandings())
+                .containsExactly(new LandingRange(1, 2));
+    }
+
+    @Test
+    void abandonsIntentWhoseBranchWasDeleted() throws IOException {
+        beginLanding();
+        queue.remote.getRemoteGit().runCommand("update-ref", "-d", "refs/heads/main");
+
+        queue.runStep();
+
+        assertThat(queue.cancelChange("b")).isNull();
+    }
+
     @Test
     void newLeaderCompletesPushedIntentBelowDirectPush() throws IOException {
         assertThat(pushAsOtherLeader(beginLanding())).isEqualTo(IntentOutcome.Kind.LANDED);
@@ -154,6 +221,10 @@ class LandingIntentTest {
 
         assertThat(queue.remote.listLandedChangeIds()).isEmpty();
         assertThat(queue.getVerdict("b").state()).isEqualTo(FinalState.LANDED);
+        queue.applyCommand(new Control.ResolveRollback(state.commit(), MainlineRollback.Action.ACCEPT_LOSS, "admin"));
+        queue.runLander();
+        assertThat(queue.remote.listLandedChangeIds()).isEmpty();
+        assertThat(queue.getMainline().getRollbacks().acceptedLosses()).containsExactly(new LandingRange(0, 2));
         assertThat(queue.getMainline().getLastRewrite().oldCommit())
                 .isEqualTo(state.intent().getTipCommit());
     }
@@ -237,6 +308,16 @@ class LandingIntentTest {
         queue.remote.commitAndPush("main", "Other\n\nMergeq-Change-Id: a");
         queue.runLander();
         assertThat(queue.getChange("a")).isNotNull();
+    }
+
+    /** Ends git-receive-pack after it has renamed the lock file of {@code movedRef}, and before that of the other ref. */
+    private void tearNextPush(String movedRef) throws IOException {
+        queue.remote.installHook("reference-transaction", """
+                grep -q ' refs/heads/main$' && [ "$1" = prepared ] && mkdir torn 2>/dev/null || exit 0
+                mv %1$s.lock %1$s
+                rm -f refs/heads/main.lock refs/mergeq/fence.lock HEAD.lock
+                kill -9 $PPID
+                """.formatted(movedRef));
     }
 
     private LandingState beginLanding() {

@@ -36,7 +36,7 @@ class PatternExpanderTest {
         cluster.applyCommand(new Control.SetQueue(RELEASE, PATTERN, "admin"));
         cluster.applyCommand(new Control.SetQueue(CHILD, SETTINGS, "admin"));
         List<QueueSummary> queues =
-                List.of(new QueueSummary(CHILD, SETTINGS, 0, 0, "tip", hasLanded, false, false, false, false));
+                List.of(new QueueSummary(CHILD, SETTINGS, 0, 0, 0, "tip", hasLanded, false, false, false, false));
         RefListing listing =
                 new RefListing(null, hasFence ? Map.of("refs/mergeq/branches/release_1/fence", "fence") : Map.of());
 
@@ -52,7 +52,7 @@ class PatternExpanderTest {
         cluster.applyCommand(new Command.RaiseRulesVersion(RulesVersion.LATEST));
         cluster.applyCommand(new Control.SetQueue(RELEASE, PATTERN, "admin"));
         List<QueueSummary> queues =
-                List.of(new QueueSummary(RELEASE, PATTERN, 0, 0, null, false, false, false, false, false));
+                List.of(new QueueSummary(RELEASE, PATTERN, 0, 0, 0, null, false, false, false, false, false));
         RefListing listing = new RefListing(null, Map.of("refs/heads/release/1", "tip"));
         expander.addQueues(queues, listing);
         assertThat(hasChild()).isTrue();

@@ -23,6 +23,10 @@ import io.mergeq.config.RepositoryCatalog;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.Token;
 import io.mergeq.coordinator.CoordinatorNode;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.QueueRefs;
+import io.mergeq.git.landing.FenceOwner;
+import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.RemoteRefs;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
@@ -46,6 +50,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Adds queues to a real coordinator without workers, so that their changes stay pending. */
 class QueueSupervisorTest {
@@ -114,6 +120,73 @@ class QueueSupervisorTest {
                 .hasMessageContaining("another queue of this cluster");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"main", "ma*"})
+    void refusesQueueOfAnotherClustersBranchUntilAnOperatorPushesItsFence(String branch) throws IOException {
+        Mirror mirror = Mirror.open(directory.resolve("other-cluster"), tools.getUrl());
+        new FenceOwner("other", 0)
+                .claimFence(mirror, LandingOptions.DEFAULT, RemoteRefs.readRefs(mirror, RemoteRefs.FENCE_REF), 0);
+
+        assertThatThrownBy(() -> addQueue("tools", tools.getUrl(), branch))
+                .hasMessageContainingAll("another cluster", "git push --force origin HEAD:" + RemoteRefs.FENCE_REF);
+
+        tools.getCloneGit().runCommand("push", "--force", tools.getUrl(), "HEAD:" + RemoteRefs.FENCE_REF);
+        addQueue("tools", tools.getUrl(), branch);
+    }
+
+    @Test
+    void symbolicRefGetsNoQueueAndStopsTheOneThatItHas() throws IOException {
+        main.createBranch("release/1", Map.of("version", "1"));
+        main.createBranch("trunk", Map.of("version", "2"));
+        main.getRemoteGit().runCommand("symbolic-ref", "refs/heads/master", "refs/heads/main");
+        main.getRemoteGit().runCommand("symbolic-ref", "refs/heads/release/latest", "refs/heads/release/1");
+
+        assertThatThrownBy(() -> addQueue("legacy", null, "master")).hasMessageContaining("symbolic ref to main");
+        addQueue("release", null, "release/*");
+        await().atMost(TIMEOUT).until(() -> listQueueNames().contains("release/1"));
+        assertThat(listQueueNames()).doesNotContain("release/latest");
+
+        main.getRemoteGit().runCommand("symbolic-ref", "refs/heads/trunk", "refs/heads/main");
+        Mirror mirror = Mirror.open(directory.resolve("lander"), main.getUrl()).withRefs(new QueueRefs("trunk", false));
+        assertThatThrownBy(() -> RemoteRefs.readRefs(mirror, RemoteRefs.FENCE_REF))
+                .hasMessageContaining("symbolic ref to main");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void queueWhoseFileGetsAnotherUrlStopsUntilItIsAddedAgain(boolean isFileFirst) throws IOException {
+        if (!isFileFirst) {
+            addQueue("tools", tools.getUrl(), "main");
+        }
+        Path file = RepositoryCatalog.saveRepository(
+                directory.resolve("coordinator.yaml"), RepositoryConfig.of(tools.getUrl()));
+        if (isFileFirst) {
+            addQueue("tools", tools.getUrl(), "main");
+        } else {
+            await().atMost(TIMEOUT)
+                    .until(() -> ApiJson.formatJson(client.forQueue(QueueNames.ALL)
+                                    .getControls()
+                                    .listControls(null, 10))
+                            .contains("\"mergeq\""));
+        }
+        submitBranch(tools, "tools", "pending");
+        tools.createBranch("next", Map.of("next", "1"));
+        String newUrl = directory.resolve("moved.git").toString();
+        tools.getRemoteGit().runCommand("clone", "--mirror", tools.getUrl(), newUrl);
+
+        Files.writeString(file, Files.readString(file).replace(tools.getUrl(), newUrl));
+
+        await().atMost(TIMEOUT)
+                .until(() -> readMainline("tools")
+                        .map(MainlineStatus::remoteError)
+                        .orElse("")
+                        .contains("has moved"));
+        client.cancelChange("pending");
+        client.getQueues().removeQueue("tools");
+        addQueue("tools", newUrl, "main");
+        client.forQueue("tools").submitBranch(new BranchSubmitRequest("next", "next"));
+    }
+
     @Test
     void oneListingFollowsTheBranchesOfAllQueues() throws IOException {
         main.createBranch("release/1", Map.of("version", "1"));
@@ -151,7 +224,7 @@ class QueueSupervisorTest {
                         .contains("signing_key"));
         submitBranch(main, "default", "b");
 
-        Files.delete(file);
+        Files.writeString(file, Files.readString(file).replace("landing: {signing_key: absent}\n", ""));
         await().atMost(TIMEOUT)
                 .until(() ->
                         readMainline("tools").map(MainlineStatus::remoteError).isEmpty());

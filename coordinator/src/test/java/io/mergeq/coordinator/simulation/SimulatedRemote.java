@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 /** A git remote in memory: a mainline and a fencing ref, which a push updates atomically by compare-and-swap. */
 final class SimulatedRemote {
     static final String BRANCH_REF = "refs/heads/main";
+    /** The mean number of landings for each torn push of one kind. */
+    private static final int PUSHES_PER_TEAR = 20;
 
     enum Fault {
         DIRECT_PUSH,
@@ -31,6 +33,10 @@ final class SimulatedRemote {
         LATE_PUSH,
         LOST_PUSH_RESPONSE,
         DECLINED_PUSH,
+        /** The server fails after it has moved the fence of an atomic push, and before the mainline. */
+        TORN_PUSH_OF_FENCE,
+        /** The server fails after it has moved the mainline of an atomic push, and before the fence. */
+        TORN_PUSH_OF_MAINLINE,
         /** The remote fails over to a replica that lacks the latest pushes. */
         ROLLBACK,
         /** A mirror answers reads with earlier refs. */
@@ -55,6 +61,8 @@ final class SimulatedRemote {
 
     /** The tips that the coordinators have pushed again. */
     final Set<String> pushedRepairs = new HashSet<>();
+
+    boolean tearsPushes;
 
     private final Environment environment;
     private final Map<String, Commit> commits = new HashMap<>();
@@ -195,18 +203,31 @@ final class SimulatedRemote {
         }
         if (decidedIntentIds.contains(intent.id())
                 || !tip.equals(intent.baseCommit())
-                || !replaceFence(intent, newFence)) {
+                || !fence.equals(intent.expectedFence())) {
             return IntentOutcome.Kind.REMOTE_ERROR;
         }
+        Fault tear = drawTear(intent);
+        replaceFence(intent, tear == Fault.TORN_PUSH_OF_MAINLINE ? fence : newFence);
         if (isRepair) {
             recordFault(Fault.REPAIRED_ROLLBACK);
             pushedRepairs.add(intent.getTipCommit());
         } else {
             landingListener.accept(listCommits(tip, intent.getTipCommit()));
         }
-        tip = intent.getTipCommit();
+        tip = tear == Fault.TORN_PUSH_OF_FENCE ? tip : intent.getTipCommit();
         history.add(getRefs());
-        return IntentOutcome.Kind.LANDED;
+        return tear == null ? IntentOutcome.Kind.LANDED : IntentOutcome.Kind.REMOTE_ERROR;
+    }
+
+    /** Returns null for most pushes. The id of {@code intent} is random, and leaves the seed's other draws as they are. */
+    private Fault drawTear(LandingIntent intent) {
+        int draw = Math.floorMod(intent.id().hashCode(), PUSHES_PER_TEAR);
+        if (!tearsPushes || environment.getNowMs() >= faultsEndAtMs || draw > 1) {
+            return null;
+        }
+        Fault tear = draw == 0 ? Fault.TORN_PUSH_OF_FENCE : Fault.TORN_PUSH_OF_MAINLINE;
+        recordFault(tear);
+        return tear;
     }
 
     boolean abandonIntent(LandingIntent intent, String newFence) {

@@ -186,6 +186,16 @@ final class SimulatedRepository implements LandingRepository, IntentRemote, Remo
         return readRefs(remote::readRefs);
     }
 
+    @Override
+    public RemoteRefs readRefsWithOptionalMainline() throws GitException {
+        return readRefs();
+    }
+
+    @Override
+    public boolean containsCommit(RemoteRefs refs, String commit) {
+        return remote.reachesCommit(refs.tip(), commit);
+    }
+
     private RemoteRefs readRefs(Supplier<RemoteRefs> server) throws GitException {
         return callRemote(() -> CompletableFuture.completedFuture(server.get()))
                 .orElseThrow(() -> new GitException("timeout"));

@@ -54,6 +54,7 @@ final class Simulation {
         if (mode == SimulationMode.JOBS) {
             cluster.requireJobs();
         }
+        cluster.remotes.values().forEach(remote -> remote.tearsPushes = mode == SimulationMode.GIT);
         this.client = new SimulatedClient(cluster);
     }
 

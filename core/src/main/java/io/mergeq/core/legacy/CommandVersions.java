@@ -151,6 +151,9 @@ public final class CommandVersions {
 
     /** An earlier release would ignore these fields, and so reach another result. */
     private static int getMinVersionOfFields(Command command) {
+        if (command instanceof Control.SetQueue update && update.settings().usesRepositoryFile()) {
+            return RulesVersion.V6;
+        }
         if ((command instanceof MainlineCommand.RequireJobs requirement
                         && requirement.jobs().stream().anyMatch(RequiredJob::runsOnTeamCi))
                 || (command instanceof AttributionCommand.FundCheck check

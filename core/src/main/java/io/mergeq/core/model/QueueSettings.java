@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param wasDefaultBranch whether {@code branch} was the repository's default branch when the queue was added
  * @param parent the queue whose pattern matched {@code branch}, or null if an operator added this queue
  * @param usesCodeHost whether {@code repository} is a further one that is connected to a code host. No update resets it
+ * @param usesRepositoryFile whether {@code repository} is a further one that a file of the coordinators configures. No update resets it
  */
 public record QueueSettings(
         String repository,
@@ -26,7 +27,8 @@ public record QueueSettings(
         @Nullable QueueName parent,
         QueueOverrides overrides,
         AuthorRules authorRules,
-        boolean usesCodeHost) {
+        boolean usesCodeHost,
+        boolean usesRepositoryFile) {
     /** The settings of {@link QueueName#DEFAULT} until an operator replaces them. */
     public static final QueueSettings INITIAL = new QueueSettings("", "", 1, Integer.MAX_VALUE, 1);
 
@@ -41,6 +43,7 @@ public record QueueSettings(
                 null,
                 QueueOverrides.NONE,
                 AuthorRules.NONE,
+                false,
                 false);
     }
 
@@ -93,7 +96,8 @@ public record QueueSettings(
                 parent,
                 overrides,
                 authorRules,
-                usesCodeHost);
+                usesCodeHost,
+                usesRepositoryFile);
     }
 
     public QueueSettings withMainline(String newRepository, String newBranch) {
@@ -107,7 +111,8 @@ public record QueueSettings(
                 parent,
                 overrides,
                 authorRules,
-                usesCodeHost);
+                usesCodeHost,
+                usesRepositoryFile);
     }
 
     public QueueSettings withOrigin(boolean isDefaultBranch, @Nullable QueueName newParent) {
@@ -121,14 +126,15 @@ public record QueueSettings(
                 newParent,
                 overrides,
                 authorRules,
-                usesCodeHost);
+                usesCodeHost,
+                usesRepositoryFile);
     }
 
     /** Returns these settings with those components of {@code other} that never change after its queue was added. */
     public QueueSettings withIdentityOf(QueueSettings other) {
         QueueSettings merged =
                 withMainline(other.repository, other.branch).withOrigin(other.wasDefaultBranch, other.parent);
-        return other.usesCodeHost ? merged.withCodeHost() : merged;
+        return merged.withRequirements(other.usesCodeHost, other.usesRepositoryFile);
     }
 
     /** Returns these settings with the identity of {@code other}, and with its values of {@code selection}. */
@@ -163,11 +169,13 @@ public record QueueSettings(
                                 source.apply(QueueSetting.MAX_PENDING_PER_AUTHOR)
                                         .authorRules
                                         .maxPendingChanges()),
-                        usesCodeHost)
+                        usesCodeHost,
+                        usesRepositoryFile)
                 .withIdentityOf(other);
     }
 
-    public QueueSettings withCodeHost() {
+    /** Returns these settings with the requirements that they have, and with those that are true here. */
+    public QueueSettings withRequirements(boolean needsCodeHost, boolean needsRepositoryFile) {
         return new QueueSettings(
                 repository,
                 branch,
@@ -178,7 +186,8 @@ public record QueueSettings(
                 parent,
                 overrides,
                 authorRules,
-                true);
+                usesCodeHost || needsCodeHost,
+                usesRepositoryFile || needsRepositoryFile);
     }
 
     public QueueSettings withOverrides(QueueOverrides newOverrides) {
@@ -192,7 +201,8 @@ public record QueueSettings(
                 parent,
                 newOverrides,
                 authorRules,
-                usesCodeHost);
+                usesCodeHost,
+                usesRepositoryFile);
     }
 
     public QueueSettings withAuthorRules(AuthorRules newRules) {
@@ -206,6 +216,7 @@ public record QueueSettings(
                 parent,
                 overrides,
                 newRules,
-                usesCodeHost);
+                usesCodeHost,
+                usesRepositoryFile);
     }
 }

@@ -32,7 +32,7 @@ public record BuildFence(FenceOwner owner, long term, long pushNumber, String co
         if (commit.isEmpty()) {
             return Optional.empty();
         }
-        mirror.fetchCommits(List.of(commit));
+        mirror.fetchFences(List.of(commit));
         Matcher fields = MESSAGE.matcher(
                 mirror.getGit().runCommand("log", "-1", "--format=%B", commit).output());
         return fields.lookingAt()

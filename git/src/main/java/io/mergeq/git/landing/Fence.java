@@ -49,7 +49,7 @@ public record Fence(
         if (commit.isEmpty()) {
             return ABSENT;
         }
-        mirror.fetchCommits(List.of(commit));
+        mirror.fetchFences(List.of(commit));
         String[] parentsAndMessage = mirror.getGit()
                 .runCommand("log", "-1", "--format=%P%n%B", commit)
                 .output()

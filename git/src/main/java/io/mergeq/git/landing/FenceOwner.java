@@ -32,6 +32,7 @@ public record FenceOwner(String lineage, long epoch) {
     /**
      * Moves the fence from the value in {@code refs} to one of this owner, or throws. The new value keeps the position and the
      * branch, so that it does not hide a rollback of the remote. Another lineage's position belongs to another log, and is dropped.
+     * Without a mainline, the new value also keeps the tip.
      */
     public void claimFence(Mirror mirror, LandingOptions options, RemoteRefs refs, long timeS) throws GitException {
         Fence replaced = Fence.readFence(mirror, refs.fence());
@@ -40,7 +41,7 @@ public record FenceOwner(String lineage, long epoch) {
         new GitIntentRemote(mirror, options)
                 .pushAbandonment(new LandingIntent(
                         createIntentId(Fence.SKIP_CI_PREFIX + UUID.randomUUID()),
-                        refs.tip(),
+                        refs.hasMainline() || replaced.tip() == null ? refs.tip() : replaced.tip(),
                         refs.fence(),
                         timeS,
                         List.of(),

@@ -25,6 +25,20 @@ public record GitIntentRemote(Mirror mirror, LandingOptions options) implements 
     }
 
     @Override
+    public RemoteRefs readRefsWithOptionalMainline() throws GitException {
+        return RemoteRefs.readRefsWithOptionalMainline(mirror, options.fenceRef());
+    }
+
+    @Override
+    public boolean containsCommit(RemoteRefs refs, String commit) throws GitException {
+        if (!refs.hasMainline() || refs.tip().equals(commit)) {
+            return refs.hasMainline();
+        }
+        mirror.fetchCommits(List.of(refs.tip()));
+        return RemoteIdentity.reachesCommit(mirror, refs.tip(), commit);
+    }
+
+    @Override
     public Fence readFence(String commit) throws GitException {
         return Fence.readFence(mirror, commit);
     }
@@ -36,15 +50,18 @@ public record GitIntentRemote(Mirror mirror, LandingOptions options) implements 
 
     @Override
     public boolean isTipOutdated(RemoteRefs refs) throws GitException {
-        return isOutdated(refs.branchRef(), refs.tip());
+        // A listing does not name the branch of a HEAD that has none.
+        return !refs.branchRef().isEmpty() && isOutdated(refs.branchRef(), refs.hasMainline() ? refs.tip() : "");
     }
 
     /** A push reads the refs from the server that takes the writes. This one would change nothing even without the dry run. */
     private boolean isOutdated(String ref, String commit) throws GitException {
-        mirror.fetchCommits(commit.isEmpty() ? List.of() : List.of(commit));
+        if (!commit.isEmpty()) {
+            mirror.fetchFences(List.of(commit));
+        }
         GitResult push = mirror.pushRefs(
                 List.of("--dry-run", "--force-with-lease=" + ref + ":" + commit, commit + ":" + ref), DRY_RUN_TIMEOUT);
-        if (push.output().contains("(stale info)")) {
+        if (PushRefusal.fromPush(push, ref).hasStaleLease()) {
             return true;
         }
         // A replica answers reads while the primary is unavailable, so a failed push confirms nothing.
@@ -126,7 +143,7 @@ public record GitIntentRemote(Mirror mirror, LandingOptions options) implements 
     private GitResult pushFence(
             LandingIntent intent, String fence, List<String> mainlineArguments, List<String> subjects)
             throws GitException {
-        mirror.fetchCommits(listFenceParents(intent));
+        mirror.fetchFences(listFenceParents(intent));
         List<String> arguments = new ArrayList<>(mainlineArguments);
         arguments.add("--force-with-lease=" + options.fenceRef() + ":" + intent.expectedFence());
         arguments.add(fence + ":" + options.fenceRef());

@@ -2,11 +2,13 @@ package io.mergeq.git.landing;
 
 import java.util.List;
 
-/** What the fencing ref decided about an intent. Unless {@code kind} is {@code LANDED}, no push of it can take effect. */
+/** What became of an intent on the remote. No further push of it can take effect. */
 public record IntentOutcome(Kind kind, String message) {
     /** The cause of the outcome. */
     public enum Kind {
         LANDED,
+        /** The fence records the landing, but the mainline lacks it. The server failed between the two refs, or a force-push followed. */
+        LOST,
         /** The mainline moved, landing was paused, or another leader abandoned the intent. */
         ABANDONED,
         /** The remote declined the commits, and accepted a probe without them. */
@@ -17,6 +19,11 @@ public record IntentOutcome(Kind kind, String message) {
         RESOURCE_ERROR,
         /** The push failed for a cause that is not known to lie in the commits. */
         REMOTE_ERROR
+    }
+
+    /** Returns whether the push of the intent has moved a ref, so that its members must not be pushed again without an operator. */
+    public boolean hasTakenEffect() {
+        return kind == Kind.LANDED || kind == Kind.LOST;
     }
 
     /** Returns whether {@code message} has a phrase that rate limits and outages use. */

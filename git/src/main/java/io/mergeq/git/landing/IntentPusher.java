@@ -9,10 +9,15 @@ import java.util.Optional;
 
 /**
  * Decides intents on the remote. Landing and abandonment both move the fencing ref by compare-and-swap from the
- * intent's expected value, so exactly one of them takes effect, however many leaders try and however late.
+ * intent's expected value, so exactly one of them takes effect, however many leaders try and however late. A server that
+ * fails can keep either ref of an atomic push without the other, so only the push's reply or the mainline shows a landing.
  */
 public final class IntentPusher {
     private static final IntentOutcome LANDED = new IntentOutcome(IntentOutcome.Kind.LANDED, "");
+
+    private static final IntentOutcome LOST = new IntentOutcome(IntentOutcome.Kind.LOST, "");
+    /** A direct push can make one read outdated. A replica that lags makes all outdated. */
+    private static final int MAX_READ_COUNT = 2;
 
     private final IntentRemote remote;
 
@@ -30,7 +35,7 @@ public final class IntentPusher {
      * @throws GitException if the outcome is still unknown; the call may be repeated
      */
     public IntentOutcome finishIntent(LandingIntent intent, List<Submission> changes) throws GitException {
-        RemoteRefs refs = readRefs();
+        RemoteRefs refs = remote.readRefsWithOptionalMainline();
         // The push compares the tip and the fence too, but only a listing shows a switch of the default branch.
         if (!refs.fence().equals(intent.expectedFence())
                 || !refs.tip().equals(intent.baseCommit())
@@ -49,7 +54,7 @@ public final class IntentPusher {
         if (failure.isEmpty()) {
             return LANDED;
         }
-        RemoteRefs refsAfterPush = readRefs();
+        RemoteRefs refsAfterPush = remote.readRefsWithOptionalMainline();
         if (!refsAfterPush.equals(refs)) {
             return abandonIntent(intent, "the remote changed");
         }
@@ -58,7 +63,8 @@ public final class IntentPusher {
 
     /** Abandons {@code intent} unless it has already landed. */
     public IntentOutcome abandonIntent(LandingIntent intent, String reason) throws GitException {
-        return fenceIntent(intent, readRefs(), new IntentOutcome(IntentOutcome.Kind.ABANDONED, reason));
+        return fenceIntent(
+                intent, remote.readRefsWithOptionalMainline(), new IntentOutcome(IntentOutcome.Kind.ABANDONED, reason));
     }
 
     public RemoteRefs readRefs() throws GitException {
@@ -67,17 +73,22 @@ public final class IntentPusher {
 
     private IntentOutcome fenceIntent(LandingIntent intent, RemoteRefs refs, IntentOutcome abandonment)
             throws GitException {
-        if (!refs.fence().equals(intent.expectedFence())) {
-            if (remote.isLandingFence(intent, refs.fence())) {
+        boolean isAbandonedNow = refs.fence().equals(intent.expectedFence());
+        if (isAbandonedNow) {
+            remote.pushAbandonment(intent);
+        }
+        // The fence has moved, so the mainline that the remote has from now on is final for this intent.
+        for (int count = 0; count < MAX_READ_COUNT; count++) {
+            RemoteRefs current = count == 0 ? refs : remote.readRefsWithOptionalMainline();
+            if (!current.tip().equals(intent.baseCommit()) && remote.containsCommit(current, intent.getTipCommit())) {
                 return LANDED;
             }
-            if (remote.isFenceOutdated(refs)) {
-                throw new GitException(
-                        "a read of the remote returned outdated refs, so the outcome of a landing is unknown");
+            boolean hasFenceMoved = isAbandonedNow
+                    || (!current.fence().equals(intent.expectedFence()) && !remote.isFenceOutdated(current));
+            if (hasFenceMoved && !remote.isTipOutdated(current)) {
+                return !isAbandonedNow && remote.isLandingFence(intent, current.fence()) ? LOST : abandonment;
             }
-            return abandonment;
         }
-        remote.pushAbandonment(intent);
-        return abandonment;
+        throw new GitException("a read of the remote returned outdated refs, so the outcome of a landing is unknown");
     }
 }

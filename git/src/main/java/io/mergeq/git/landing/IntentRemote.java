@@ -14,7 +14,14 @@ public interface IntentRemote {
         IntentOutcome findCause() throws GitException;
     }
 
+    /** Throws if the mainline does not exist. */
     RemoteRefs readRefs() throws GitException;
+
+    /** Like {@link #readRefs}, but the tip of an absent mainline is {@link RemoteRefs#NO_COMMIT}. */
+    RemoteRefs readRefsWithOptionalMainline() throws GitException;
+
+    /** Returns whether the mainline in {@code refs} contains {@code commit}. It may fetch. */
+    boolean containsCommit(RemoteRefs refs, String commit) throws GitException;
 
     /** Reads the value {@code commit} of the fence, which may be empty. */
     Fence readFence(String commit) throws GitException;

@@ -43,6 +43,11 @@ public record PushRefusal(String status, List<String> remoteLines) {
                 .orElseGet(() -> new PushRefusal(push.errorOutput().strip(), List.of()).formatMessage());
     }
 
+    /** Returns whether the ref had another value than {@code --force-with-lease} expected. */
+    boolean hasStaleLease() {
+        return status.equals("[rejected] (stale info)");
+    }
+
     boolean isRejectedByRemote() {
         return status.startsWith("[remote rejected]");
     }
@@ -52,7 +57,7 @@ public record PushRefusal(String status, List<String> remoteLines) {
      * words of a timeout for anything, so only the transport's count.
      */
     boolean isResourceError() {
-        return status.equals("[rejected] (stale info)")
+        return hasStaleLease()
                 || (!isRejectedByRemote() && ResourceErrors.namesTransportTimeout(status))
                 || listLines().stream().anyMatch(ResourceErrors::namesFullDisk);
     }

@@ -1,0 +1,3 @@
+# landing-restore-deleted-branch-stops-all
+
+It has the cause and the fix of [landing-deleted-branch-keeps-intent](landing-deleted-branch-keeps-intent.md).

@@ -1,0 +1,3 @@
+# ops-restored-change-cannot-be-cancelled
+
+It has the cause and the fix of [landing-deleted-branch-keeps-intent](landing-deleted-branch-keeps-intent.md).
