@@ -76,3 +76,17 @@ The longest class, `FailureIsolationTest`, took 380 s.
 
 On a virtual machine that returns free memory to its host, the first access to 1 GiB took up to 10 s. Test JVMs therefore have a young generation of 96 MiB; its gain was not measured by itself.
 A soft heap limit of 200 MiB for the coordinators failed: Shenandoah then collected without pause, each idle coordinator took 1.5 cores, and the load average reached 267.
+
+## Charging what a class uses
+
+With two slots for every `*IT`, the load reached 48 on 32 cores. A class with Gitea, Buildbot or a browser uses more than that, the twelve longest started in the same second, and `models/check` could still be running.
+
+The pool now samples each class's CPU time once a second, and records it beside the duration. A class is charged its mean number of busy cores: rounded for a `*Test`, and rounded up, but at least two, for an `*IT`.
+Integration tests start 2.5 s apart, and the pool starts after the model checks.
+
+| Option | Result |
+| --- | --- |
+| The CPU time of the children that the JVM has waited for | Not built. `cluster up` detaches its nodes, so it misses most of a cluster |
+| A weight in an annotation | Not built. It would be a guess, and would go stale |
+| Start a class only while the load average is low | Not built. The average lags by a minute, and the order would differ from run to run |
+| Sample the process tree, and keep following orphans | Chosen |
