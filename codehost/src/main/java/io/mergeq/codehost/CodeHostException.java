@@ -1,7 +1,7 @@
 package io.mergeq.codehost;
 
 /** A request to the code host failed, or was not sent because of a rate limit. */
-public final class CodeHostException extends RuntimeException {
+public class CodeHostException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final int httpStatus;

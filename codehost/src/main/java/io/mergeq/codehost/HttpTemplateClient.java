@@ -1,6 +1,7 @@
 package io.mergeq.codehost;
 
 import com.google.common.base.Ascii;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.mergeq.config.ClientTls;
 import io.mergeq.config.HttpTemplate;
 import java.io.IOException;
@@ -36,11 +37,12 @@ public final class HttpTemplateClient {
     }
 
     /**
-     * Sends one request, and throws unless the response has a status from 200 to 299 or satisfies {@code isAccepted}.
+     * Sends one request, and returns the response's status. It throws unless that is from 200 to 299, or the response satisfies {@code isAccepted}.
      *
      * @param values the value of each placeholder. It is percent-encoded in the URL, and must need no escaping in the body
      */
-    public void sendRequest(Map<String, String> values, Predicate<HttpResponse<String>> isAccepted)
+    @CanIgnoreReturnValue
+    public int sendRequest(Map<String, String> values, Predicate<HttpResponse<String>> isAccepted)
             throws IOException, InterruptedException {
         HttpRequest.Builder request = HttpRequest.newBuilder(
                         URI.create(expandPlaceholders(template.url(), values, JsonClient::encodeText)))
@@ -57,6 +59,7 @@ public final class HttpTemplateClient {
                 throw new IOException(template + " returned status " + response.statusCode() + ": "
                         + Ascii.truncate(response.body().strip(), MAX_ERROR_LENGTH, "..."));
             }
+            return response.statusCode();
         } catch (ExecutionException | TimeoutException e) {
             throw new IOException(template + " failed: " + Objects.requireNonNullElse(e.getCause(), e), e);
         } finally {

@@ -3,6 +3,7 @@ package io.mergeq.codehost.ci;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -20,7 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -45,7 +46,7 @@ public final class BuildbotCanceller implements CiCanceller {
 
     @Override
     public Map<CiRun, Progress> cancelRuns(List<CiRun> runs) {
-        return readProgress(runs, BuildbotCanceller::cancelRequests);
+        return readProgress(runs, /* cancels= */ true);
     }
 
     @Override
@@ -56,12 +57,11 @@ public final class BuildbotCanceller implements CiCanceller {
     /** Buildbot does not repeat a status that the code host has missed. */
     @Override
     public Set<CiRun> findEndedRuns(List<CiRun> runs) {
-        return Maps.filterValues(readProgress(runs, (api, buildsetIds) -> {}), Progress.ENDED::equals)
+        return Maps.filterValues(readProgress(runs, /* cancels= */ false), Progress.ENDED::equals)
                 .keySet();
     }
 
-    /** Passes the ids of the open buildsets of {@code runs} to {@code action}. */
-    private Map<CiRun, Progress> readProgress(List<CiRun> runs, BiConsumer<JsonClient, Set<Long>> action) {
+    private Map<CiRun, Progress> readProgress(List<CiRun> runs, boolean cancels) {
         if (runs.isEmpty()) {
             return Map.of();
         }
@@ -83,13 +83,13 @@ public final class BuildbotCanceller implements CiCanceller {
                         Json.requireValue(buildset, "/bsid").asLong());
             }
         }
-        action.accept(
-                api,
-                runs.stream()
-                        .flatMap(run -> openIdsByBranch.get(run.branch()).stream())
-                        .collect(Collectors.toSet()));
-        return Maps.toMap(runs, run -> {
+        Supplier<List<JsonNode>> openRequests =
+                Suppliers.memoize(() -> listResources(api, "buildrequests", "complete=false"));
+        return CiCanceller.cancelEachRun(runs, run -> {
             if (openIdsByBranch.containsKey(run.branch())) {
+                if (cancels) {
+                    cancelRequests(api, openRequests.get(), openIdsByBranch.get(run.branch()));
+                }
                 return Progress.STOPPING;
             }
             return knownCommits.contains(run.commit()) ? Progress.ENDED : Progress.NOT_FOUND;
@@ -97,11 +97,8 @@ public final class BuildbotCanceller implements CiCanceller {
     }
 
     /** Buildbot ignores the call between a request's claim and its build's start, so it is repeated while the request is open. */
-    private static void cancelRequests(JsonClient api, Set<Long> buildsetIds) {
-        if (buildsetIds.isEmpty()) {
-            return;
-        }
-        for (JsonNode request : listResources(api, "buildrequests", "complete=false")) {
+    private static void cancelRequests(JsonClient api, List<JsonNode> openRequests, Set<Long> buildsetIds) {
+        for (JsonNode request : openRequests) {
             if (buildsetIds.contains(request.path("buildsetid").asLong())) {
                 api.sendJson(
                         "POST",

@@ -2,9 +2,12 @@ package io.mergeq.codehost.ci;
 
 import com.google.common.collect.Maps;
 import io.mergeq.codehost.CodeHostException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Stops runs through the API of a CI. Implementations are thread-safe. */
 public interface CiCanceller {
@@ -29,9 +32,30 @@ public interface CiCanceller {
      * Asks the CI to stop {@code runs}, and returns the progress of each without waiting. Repeat the call until that is {@link
      * Progress#ENDED}, and keep the branch until then. A new leader can continue where another has stopped.
      *
-     * @throws CodeHostException if the CI is unavailable or refuses a request
+     * @throws CodeHostException if the CI is unavailable
+     * @throws PartialCancellationException if the requests for some runs have failed
      */
     Map<CiRun, Progress> cancelRuns(List<CiRun> runs);
+
+    /** Calls {@code action} for every one of {@code runs}, also if it throws a {@link CodeHostException} for some. */
+    static Map<CiRun, Progress> cancelEachRun(List<CiRun> runs, Function<CiRun, Progress> action) {
+        Map<CiRun, Progress> progress = new HashMap<>();
+        CodeHostException firstError = null;
+        for (CiRun run : runs) {
+            try {
+                progress.put(run, action.apply(run));
+            } catch (CodeHostException e) {
+                if (Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+                firstError = Objects.requireNonNullElse(firstError, e);
+            }
+        }
+        if (firstError != null) {
+            throw new PartialCancellationException(firstError, progress);
+        }
+        return progress;
+    }
 
     /** Returns whether this canceller asks the CI itself, so that it sees the end of a run whose checks report nothing. */
     default boolean readsCi() {

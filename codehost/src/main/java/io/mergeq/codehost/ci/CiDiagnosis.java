@@ -28,7 +28,8 @@ public record CiDiagnosis(CiRun run, CiObservation observation) {
                         workflow.state(),
                         workflow.url(),
                         workflow.createdAt(),
-                        workflow.jobs()));
+                        workflow.jobs(),
+                        workflow.createsJobsLate()));
         return CiRunEvaluator.computeState(
                 run, new CiObservation(observation.commit(), observation.reports(), workflows, observation.readAt()));
     }

@@ -9,8 +9,8 @@ import java.util.stream.Collectors;
 /** The CI results that a code host stores. Implementations are thread-safe. Methods block, and throw a {@link CodeHostException}. */
 public interface CiHost {
     /**
-     * Reads {@code runs}, and omits those for which the host's rate limits have no room now, so the most urgent belong first. A
-     * commit that the host lacks has no reports.
+     * Reads {@code runs}, and omits those for which the host's rate limits have no room now, so the most urgent belong first. It may
+     * also omit a run that alone cannot be read. A commit that the host lacks has no reports.
      */
     Map<CiRun, CiObservation> readObservations(List<CiRun> runs);
 
@@ -29,6 +29,11 @@ public interface CiHost {
     /** Returns how many branches one push should update. Gitea takes 0.1 s for each, and starts none until it has all. */
     default int getMaxBranchesPerPush() {
         return 50;
+    }
+
+    /** Returns how many runs of {@code reporter} one push may start without exceeding a limit of the host's CI. It can change. */
+    default int getMaxRunsPerPush(CiReporter reporter) {
+        return Integer.MAX_VALUE;
     }
 
     /** Returns the canceller for runs whose reporter is {@link CiReporter.Actions}. */

@@ -1,24 +1,27 @@
 package io.mergeq.codehost.ci;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of a {@link CiRun}.
+ * The state of a {@link CiRun}. Its {@code result} decides the verdict, and its {@code phase} the slot.
  *
- * @param checks the state of each required check, in the run's order
- * @param failedChecks the checks that have failed in any attempt. The run can then only end as failed, but may still be running
- * @param url the HTTP or HTTPS address of the CI's page that best explains {@code phase}
+ * @param result one of the ended phases once no further report can change it, which can be long before the end
+ * @param checks the state of each required check, in the run's order. No rerun improves it
+ * @param openJobs the checks, jobs and workflows that are queued or running, whether or not they are required
+ * @param url the HTTP or HTTPS address of the CI's page that best explains {@code result} or {@code phase}
  * @param attemptCount how many executions of checks have started. It rises when the CI retries one
+ * @param continuation whether the build of a failed check may continue
  */
 public record CiRunState(
         Phase phase,
+        @Nullable Phase result,
         Map<String, CheckState> checks,
-        List<String> failedChecks,
+        Map<String, CheckState> openJobs,
         @Nullable String url,
-        int attemptCount) {
+        int attemptCount,
+        CiObservation.Continuation continuation) {
     /** The progress of a run. */
     public enum Phase {
         /** No check has started. The CI may have queued some, or may not know the run. */
@@ -30,29 +33,33 @@ public record CiRunState(
         CANCELLED
     }
 
-    /** Returns whether all checks have ended. Only then may the run's slot be released. */
+    /** Returns whether all checks and all workflows have ended. Only then may the run's slot be released. */
     public boolean hasEnded() {
         return phase != Phase.NOT_STARTED && phase != Phase.RUNNING;
     }
 
-    /** Returns whether a check has failed or was cancelled, and the run waits only for checks that have never reported. */
-    public boolean isInterrupted() {
-        Collection<CheckState> states = checks.values();
-        return !hasEnded()
-                && states.contains(CheckState.UNREPORTED)
-                && (states.contains(CheckState.FAILED) || states.contains(CheckState.CANCELLED))
-                && states.stream().allMatch(state -> state.hasEnded() || state == CheckState.UNREPORTED);
+    /** Returns the checks that have failed in any attempt. The run can then only end as failed, but may still be running. */
+    public List<String> failedChecks() {
+        return listChecks(CheckState.FAILED);
     }
 
-    /** Returns the final state of an {@linkplain #isInterrupted interrupted} run whose other checks will not start. */
-    public CiRunState withoutLaterStages() {
-        return new CiRunState(
-                failedChecks.isEmpty() ? Phase.CANCELLED : Phase.FAILED, checks, failedChecks, url, attemptCount);
+    /** Returns whether a check has failed or was cancelled, and the run waits only for checks that have never reported. */
+    public boolean isInterrupted() {
+        return !hasEnded() && checks.containsValue(CheckState.UNREPORTED) && hasStoppedCheck() && openJobs.isEmpty();
+    }
+
+    /** Returns whether a check has failed or was cancelled. */
+    public boolean hasStoppedCheck() {
+        return checks.containsValue(CheckState.FAILED) || checks.containsValue(CheckState.CANCELLED);
     }
 
     public List<String> listUnreportedChecks() {
+        return listChecks(CheckState.UNREPORTED);
+    }
+
+    private List<String> listChecks(CheckState state) {
         return checks.keySet().stream()
-                .filter(check -> checks.get(check) == CheckState.UNREPORTED)
+                .filter(check -> checks.get(check) == state)
                 .toList();
     }
 }

@@ -6,22 +6,24 @@ import io.mergeq.codehost.HttpTemplateClient;
 import io.mergeq.config.CiCancellation;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * Cancels runs with the operator's request. No response confirms anything, because its meaning is unknown here: a run has ended
- * when its checks say so.
+ * Cancels runs with the operator's request. No response confirms an end by itself, because its meaning is unknown here: a run has
+ * ended when its checks say so. A build may continue after its first failure, so it gets the request too.
  */
 final class HttpCanceller implements CiCanceller {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
     private static final Pattern NUMERIC_SEGMENT = Pattern.compile("/(\\d+)(?=/|$)");
 
-    /** Jenkins answers with a redirection. The others mean that the build is absent, or in no state to be stopped. */
-    private static final Set<Integer> ACCEPTED_STATUSES = Set.of(302, 303, 404, 409, 422);
+    /** Jenkins answers with a redirection. */
+    private static final Set<Integer> REDIRECTION_STATUSES = Set.of(302, 303);
+
+    /** The build is absent, or in no state to be stopped. */
+    private static final Set<Integer> INACTIVE_STATUSES = Set.of(404, 409, 422);
 
     private final CiHost host;
     private final HttpTemplateClient client;
@@ -36,33 +38,31 @@ final class HttpCanceller implements CiCanceller {
     @Override
     public Map<CiRun, Progress> cancelRuns(List<CiRun> runs) {
         Map<CiRun, CiObservation> observations = host.readObservations(runs);
-        Map<CiRun, Progress> progress = new HashMap<>();
-        for (CiRun run : runs) {
+        return CiCanceller.cancelEachRun(runs, run -> {
             CiObservation observation = observations.get(run);
-            progress.put(run, observation == null ? Progress.DEFERRED : cancelRun(run, observation));
-        }
-        return progress;
+            return observation == null ? Progress.DEFERRED : cancelRun(run, observation);
+        });
     }
 
     private Progress cancelRun(CiRun run, CiObservation observation) {
         CiRunState state = CiRunEvaluator.computeState(run, observation);
-        if (state.hasEnded()) {
+        if (state.hasEnded() && state.continuation() == CiObservation.Continuation.NONE) {
             return Progress.ENDED;
         }
-        List<String> numbers = needsNumber ? listBuildNumbers(run, observation, state) : List.of("");
+        List<String> numbers = needsNumber ? listBuildNumbers(run, observation) : List.of("");
+        boolean isStopping = false;
         for (String number : numbers) {
-            sendRequest(run, number);
+            isStopping |= sendRequest(run, number);
         }
-        return numbers.isEmpty() ? Progress.NOT_FOUND : Progress.STOPPING;
+        if (numbers.isEmpty()) {
+            return Progress.NOT_FOUND;
+        }
+        return state.hasEnded() && !isStopping ? Progress.ENDED : Progress.STOPPING;
     }
 
     /** Only the CI's own reports count, or any writer could have mergeq cancel another build. */
-    private static List<String> listBuildNumbers(CiRun run, CiObservation observation, CiRunState state) {
-        return observation.reports().stream()
-                .filter(report -> report.reporter().equals(run.reporter())
-                        && !state.checks()
-                                .getOrDefault(report.check(), CheckState.PASSED)
-                                .hasEnded())
+    private static List<String> listBuildNumbers(CiRun run, CiObservation observation) {
+        return CiRunEvaluator.listStoppableReports(run, observation).stream()
                 .map(report -> report.url().replaceFirst("^[^/]*//[^/]*", "").replaceFirst("[?].*", ""))
                 .flatMap(path ->
                         Streams.findLast(NUMERIC_SEGMENT
@@ -74,12 +74,15 @@ final class HttpCanceller implements CiCanceller {
                 .toList();
     }
 
-    private void sendRequest(CiRun run, String number) {
+    /** Returns false if the CI has answered that it has no such build to stop. */
+    private boolean sendRequest(CiRun run, String number) {
         String runId = run.branch().substring(run.branch().lastIndexOf('/') + 1);
         try {
-            client.sendRequest(
+            int status = client.sendRequest(
                     Map.of("branch", run.branch(), "commit", run.commit(), "run", runId, "number", number),
-                    response -> ACCEPTED_STATUSES.contains(response.statusCode()));
+                    response -> REDIRECTION_STATUSES.contains(response.statusCode())
+                            || INACTIVE_STATUSES.contains(response.statusCode()));
+            return !INACTIVE_STATUSES.contains(status);
         } catch (IOException e) {
             throw new CodeHostException("cannot cancel run " + runId + ": " + e.getMessage());
         } catch (InterruptedException e) {

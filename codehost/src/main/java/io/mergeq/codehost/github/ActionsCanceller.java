@@ -3,7 +3,6 @@ package io.mergeq.codehost.github;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Maps;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.codehost.ci.CiCanceller;
@@ -42,7 +41,7 @@ final class ActionsCanceller implements CiCanceller {
     @Override
     public Map<CiRun, Progress> cancelRuns(List<CiRun> runs) {
         Map<CiRun, CiObservation> observations = reader.apply(runs);
-        return Maps.toMap(runs, run -> {
+        return CiCanceller.cancelEachRun(runs, run -> {
             CiObservation observation = observations.get(run);
             return observation == null ? Progress.DEFERRED : cancelRun(run, observation);
         });

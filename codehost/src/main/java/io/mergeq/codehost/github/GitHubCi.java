@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,6 +31,12 @@ import java.util.stream.Stream;
 final class GitHubCi implements CiHost {
     /** A run has at most two connections, and 100 connections cost one point. */
     private static final int MAX_BATCH_SIZE = 50;
+
+    /** GitHub drops the workflow runs beyond 500 in 10 s. The rest is for pull requests, landings and other pushes. */
+    private static final int MAX_WORKFLOWS_PER_PUSH = 400;
+
+    /** Stands for the number of workflows of a run until one has been read. */
+    private static final int INITIAL_WORKFLOW_COUNT = 40;
 
     private static final String STATUS_SELECTION =
             "status { contexts { id context state description targetUrl createdAt creator { __typename login } } }";
@@ -64,6 +71,7 @@ final class GitHubCi implements CiHost {
     private final SlidingWindowLimit queryLimit;
     private final SlidingWindowLimit restLimit;
     private final BatchSizeLimit batchLimit = new BatchSizeLimit(MAX_BATCH_SIZE);
+    private final AtomicInteger maxWorkflowCount = new AtomicInteger();
     private final Cache<LatestStatuses, List<Report>> statusHistories =
             CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(30)).build();
 
@@ -72,7 +80,8 @@ final class GitHubCi implements CiHost {
         this.api = api;
         this.queryLimit = limits.ciQueries;
         this.restLimit = limits.ciRestReads;
-        this.pager = new GitHubPager(api, () -> acquirePermit(queryLimit));
+        // A batch that had to wait for the permit of a page would never be finished at the limit.
+        this.pager = new GitHubPager(api, queryLimit::recordEvent);
         this.actors = new GitHubActors(api, Duration.ZERO);
         this.canceller =
                 new ActionsCanceller(api.repositoryWrites, this::readObservations, writePermits, limits.ciTicker);
@@ -86,6 +95,14 @@ final class GitHubCi implements CiHost {
     @Override
     public int getMaxBranchesPerPush() {
         return Integer.MAX_VALUE;
+    }
+
+    @Override
+    public int getMaxRunsPerPush(CiReporter reporter) {
+        int workflowCount = maxWorkflowCount.get();
+        return reporter instanceof CiReporter.Actions
+                ? Math.max(1, MAX_WORKFLOWS_PER_PUSH / (workflowCount == 0 ? INITIAL_WORKFLOW_COUNT : workflowCount))
+                : Integer.MAX_VALUE;
     }
 
     @Override
@@ -123,9 +140,10 @@ final class GitHubCi implements CiHost {
         }
         for (CiRun run : runs) {
             JsonNode commit = ObjectType.COMMIT.getResult(repository, run.commit());
+            List<Workflow> workflows = parseWorkflows(commit);
+            maxWorkflowCount.accumulateAndGet(workflows.size(), Math::max);
             try {
-                observations.put(
-                        run, new CiObservation(run.commit(), readReports(run, commit), parseWorkflows(commit), readAt));
+                observations.put(run, new CiObservation(run.commit(), readReports(run, commit), workflows, readAt));
             } catch (DeferredReadException e) {
                 // The other runs may need no further request.
             }
@@ -159,22 +177,25 @@ final class GitHubCi implements CiHost {
                         () -> readStatuses(run.commit(), latest));
     }
 
-    /** GraphQL has only the {@code latest} statuses, whoever posted them. They are appended in case the REST API lags. */
+    /** GraphQL has only the {@code latest} statuses, whoever posted them. They are appended if the REST API lags. */
     private List<Report> readStatuses(String commit, List<JsonNode> latest) {
         acquirePermit(restLimit);
         List<JsonNode> statuses = api.listPages("/commits/" + commit + "/statuses");
         for (int page = 0; page < statuses.size() / GitHubApi.PAGE_SIZE; page++) {
-            restLimit.tryAcquire();
+            restLimit.recordEvent();
         }
+        List<Report> history = statuses.stream()
+                .sorted(Comparator.comparingLong(status -> status.path("id").asLong()))
+                .map(status -> parseStatus(status, status.at("/creator/login").asText(), "target_url"))
+                .toList();
+        Map<String, Report> newestByCheck =
+                history.stream().collect(Collectors.toMap(Report::check, report -> report, (earlier, later) -> later));
         return Stream.concat(
-                        statuses.stream()
-                                .sorted(Comparator.comparingLong(
-                                        status -> status.path("id").asLong()))
-                                .map(status -> parseStatus(
-                                        status, status.at("/creator/login").asText(), "target_url")),
+                        history.stream(),
                         latest.stream()
                                 .map(status -> parseStatus(
-                                        status, GitHubActors.formatLogin(status.path("creator")), "targetUrl")))
+                                        status, GitHubActors.formatLogin(status.path("creator")), "targetUrl"))
+                                .filter(report -> !report.equals(newestByCheck.get(report.check()))))
                 .toList();
     }
 
@@ -211,7 +232,8 @@ final class GitHubCi implements CiHost {
                         parseState(suite),
                         suite.at("/workflowRun/url").asText(),
                         Instant.parse(Json.requireValue(suite, "/createdAt").asText()),
-                        jobsBySuite.getOrDefault(getId(suite), List.of())))
+                        jobsBySuite.getOrDefault(getId(suite), List.of()),
+                        /* createsJobsLate= */ true))
                 .toList();
     }
 

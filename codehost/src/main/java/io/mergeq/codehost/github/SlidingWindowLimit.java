@@ -23,6 +23,11 @@ final class SlidingWindowLimit {
         return countRemaining() > 0 && eventTimesNs.add(ticker.read());
     }
 
+    /** Records an event that cannot be deferred. If it exceeds the limit, later events wait longer. */
+    synchronized void recordEvent() {
+        eventTimesNs.add(ticker.read());
+    }
+
     synchronized int countRemaining() {
         while (!eventTimesNs.isEmpty() && ticker.read() - eventTimesNs.getFirst() > window.toNanos()) {
             eventTimesNs.removeFirst();

@@ -42,7 +42,7 @@ class CiDiagnosisTest {
         List<Report> jobs = List.of(
                 new Report("linux", actions, CheckState.PASSED, "", "1"),
                 new Report("windows", actions, CheckState.FAILED, "", "2"));
-        Workflow workflow = new Workflow(1, "push", "", CheckState.FAILED, URL, Instant.EPOCH, jobs);
+        Workflow workflow = new Workflow(1, "push", "", CheckState.FAILED, URL, Instant.EPOCH, jobs, true);
 
         assertThat(listResults(actions, List.of(), List.of(workflow)))
                 .extracting(SetupRequirement.Result::error)

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Collections2;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import io.mergeq.codehost.ci.CiObservation.Report;
 import io.mergeq.codehost.ci.CiObservation.Workflow;
 import io.mergeq.codehost.ci.CiRunState.Phase;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,12 +38,14 @@ class CiRunEvaluatorTest {
             failure and cancellation   | a:failure:1 b:error:2                                | FAILED
             error                      | a:error:1 b:success:2                                | CANCELLED
             skipped check              | a:skipped:1 b:success:2                              | CANCELLED
-            warning                    | a:warning:1 b:success:2                              | CANCELLED
+            warning                    | a:warning:1 b:success:2                              | FAILED
             unknown state              | a:done:1 b:success:2                                 | RUNNING
             repeated pass              | a:success:1 a:success:1                              | RUNNING
             waiting for a machine      | a:queued:8 b:queued:9                                | NOT_STARTED
             request announced late     | a:pending:1 a:queued:8 a:success:1 b:success:2       | PASSED
-            queued rerun               | a:success:1 b:success:2 a:queued:8                   | RUNNING
+            announcement after a pass  | a:success:1 b:success:2 a:queued:8                   | PASSED
+            announcement after failure | a:pending:1 a:failure:1 b:success:2 a:queued:8       | FAILED
+            queued retry of a failure  | a:queued:8 a:failure:1 b:success:2 a:queued:9        | RUNNING
             cancelled before the start | a:queued:8 b:queued:9 a:error:8 b:error:9            | CANCELLED
             late start                 | a:success:1 b:success:2 a:pending:1                  | PASSED
             open rerun of a pass       | a:success:1 b:success:2 a:pending:3                  | RUNNING
@@ -105,7 +110,7 @@ class CiRunEvaluatorTest {
             other job has started         | RUNNING c:RUNNING                       | 99 | RUNNING
             pass                          | PASSED a:PASSED; PASSED b:PASSED        | 0  | PASSED
             workflow can add a job        | RUNNING a:PASSED b:PASSED               | 99 | RUNNING
-            unrelated workflow is open    | PASSED a:PASSED b:PASSED; RUNNING       | 0  | PASSED
+            unrelated workflow is open    | PASSED a:PASSED b:PASSED; RUNNING       | 0  | RUNNING
             optional job fails            | FAILED a:PASSED b:PASSED c:FAILED       | 0  | PASSED
             skipped after a failure       | FAILED c:FAILED a:SKIPPED b:PASSED      | 0  | FAILED
             skipped by a condition        | PASSED a:SKIPPED b:PASSED; FAILED       | 0  | CANCELLED
@@ -119,14 +124,70 @@ class CiRunEvaluatorTest {
             invalid workflow file         | FAILED                                  | 60 | FAILED
             """)
     void workflowsDetermineThePhase(String description, String workflows, int elapsedS, Phase expected) {
-        List<Workflow> parsed = Splitter.on(';')
-                .omitEmptyStrings()
-                .trimResults()
-                .splitToStream(workflows)
-                .map(workflow -> parseWorkflow("push", BRANCH, workflow))
-                .toList();
+        assertThat(evaluateWorkflows(ACTIONS, parseWorkflows(workflows, true), elapsedS)
+                        .phase())
+                .isEqualTo(expected);
+    }
 
-        assertThat(evaluateWorkflows(ACTIONS, parsed, elapsedS).phase()).isEqualTo(expected);
+    /** The columns are the result on GitHub, which creates jobs late, and on Gitea. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            optional job waits           | RUNNING a:PASSED b:PASSED c:QUEUED          |           | PASSED
+            other workflow runs          | PASSED a:PASSED b:PASSED; RUNNING c:RUNNING |           | PASSED
+            other workflow has no job    | PASSED a:PASSED b:PASSED; QUEUED            |           |
+            job of the same name waits   | RUNNING a:QUEUED; PASSED a:PASSED b:PASSED  |           |
+            failure beside an open job   | RUNNING a:FAILED b:RUNNING                  | FAILED    | FAILED
+            always() before a conclusion | RUNNING c:CANCELLED a:FAILED b:PASSED       |           |
+            always() after cancellation  | CANCELLED c:CANCELLED a:FAILED b:PASSED     | CANCELLED | CANCELLED
+            cancellation between jobs    | CANCELLED c:SKIPPED a:FAILED b:PASSED       | CANCELLED | CANCELLED
+            matrix stops after a failure | FAILED c:CANCELLED d:FAILED a:FAILED b:PASSED | FAILED  | FAILED
+            cancellation after a failure | CANCELLED a:FAILED b:CANCELLED              | FAILED    | FAILED
+            """)
+    void requiredJobsDetermineTheResult(String description, String workflows, Phase onGitHub, Phase onGitea) {
+        assertThat(evaluateWorkflows(ACTIONS, parseWorkflows(workflows, true), 0)
+                        .result())
+                .isEqualTo(onGitHub);
+        assertThat(evaluateWorkflows(ACTIONS, parseWorkflows(workflows, false), 0)
+                        .result())
+                .isEqualTo(onGitea);
+    }
+
+    /** Each read shows only the current state of job a, as after a rerun on Gitea, or no job at all. */
+    @Test
+    void noSequenceOfReadsImprovesARecordedResult() {
+        List<CheckState> states = List.of(CheckState.values());
+        for (List<CheckState> reads : Lists.cartesianProduct(states, states, states, states)) {
+            Map<String, CheckState> recorded = Map.of();
+            CheckState worstResult = CheckState.UNREPORTED;
+            for (CheckState read : reads) {
+                String text = "PASSED b:PASSED" + (read == CheckState.UNREPORTED ? "" : " a:" + read);
+                CiRunState state = CiRunEvaluator.computeState(
+                        createRun(ACTIONS),
+                        new CiObservation(COMMIT, List.of(), parseWorkflows(text, false), PUSH_TIME),
+                        recorded);
+                recorded = state.checks();
+                worstResult = read.hasEnded() ? Comparators.max(worstResult, read) : worstResult;
+
+                assertThat(state.result() == Phase.FAILED).as("%s", reads).isEqualTo(worstResult == CheckState.FAILED);
+                assertThat(state.result() != Phase.PASSED || worstResult == CheckState.PASSED)
+                        .as("%s", reads)
+                        .isTrue();
+                assertThat(read.isOpen() && state.hasEnded()).as("%s", reads).isFalse();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            warning | This commit is unstable                          | FAILED
+            warning | This commit was not built                        | SKIPPED
+            error   | This commit cannot be built                      | FAILED
+            error   | The build of this commit was aborted             | CANCELLED
+            error   | Something is wrong with the build of this commit | CANCELLED
+            error   | Build done.                                      | CANCELLED
+            """)
+    void statusesOfJenkinsAndBuildbotAreParsed(String state, String description, CheckState expected) {
+        assertThat(CheckState.parseCommitStatus(state, description)).isEqualTo(expected);
     }
 
     @ParameterizedTest
@@ -180,13 +241,26 @@ class CiRunEvaluatorTest {
                 .toList();
     }
 
+    private static List<Workflow> parseWorkflows(String text, boolean createsJobsLate) {
+        return Splitter.on(';')
+                .omitEmptyStrings()
+                .trimResults()
+                .splitToStream(text)
+                .map(workflow -> parseWorkflow("push", BRANCH, workflow, createsJobsLate))
+                .toList();
+    }
+
     private static Workflow parseWorkflow(String event, String branch, String text) {
+        return parseWorkflow(event, branch, text, /* createsJobsLate= */ true);
+    }
+
+    private static Workflow parseWorkflow(String event, String branch, String text, boolean createsJobsLate) {
         List<String> words = Splitter.on(' ').splitToList(text);
         List<Report> jobs = new ArrayList<>();
         for (String job : words.subList(1, words.size())) {
             String[] fields = job.split(":", 2);
             jobs.add(new Report(fields[0], ACTIONS, CheckState.valueOf(fields[1]), URL, text + jobs.size()));
         }
-        return new Workflow(1, event, branch, CheckState.valueOf(words.get(0)), URL, PUSH_TIME, jobs);
+        return new Workflow(1, event, branch, CheckState.valueOf(words.get(0)), URL, PUSH_TIME, jobs, createsJobsLate);
     }
 }

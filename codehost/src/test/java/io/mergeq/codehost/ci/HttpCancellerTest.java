@@ -39,7 +39,8 @@ class HttpCancellerTest {
             try (exchange) {
                 requests.add(exchange.getRequestMethod() + " " + exchange.getRequestURI() + " "
                         + new String(exchange.getRequestBody().readAllBytes(), UTF_8));
-                exchange.sendResponseHeaders(responseStatus, -1);
+                exchange.sendResponseHeaders(
+                        exchange.getRequestURI().getPath().equals("/b6") ? 400 : responseStatus, -1);
             }
         });
         server.start();
@@ -81,11 +82,40 @@ class HttpCancellerTest {
                 .hasMessageNotContaining("hidden");
     }
 
+    @Test
+    void stopsTheBuildOfAFirstFailure() {
+        addStatus("linux", "ci", "failure", "/builds/1");
+        addStatus("macos", "ci", "success", "/builds/2");
+        assertThat(cancelRun("/${number}", "")).isEqualTo(Progress.STOPPING);
+        responseStatus = 409;
+        assertThat(cancelRun("/${number}", "")).isEqualTo(Progress.ENDED);
+        addStatus("linux", "ci", "failure", "/builds/1");
+        assertThat(cancelRun("/${number}", "")).isEqualTo(Progress.ENDED);
+
+        assertThat(requests).containsExactly("PUT /1 ", "PUT /1 ");
+    }
+
+    @Test
+    void refusalOfOneRunStopsNoOtherRequest() {
+        CiRun refused = new CiRun("mergeq/build/b6", "b".repeat(40), RUN.checks(), RUN.reporter(), Instant.EPOCH);
+
+        assertThatThrownBy(() -> createCanceller("/${run}", "").cancelRuns(List.of(refused, RUN)))
+                .isInstanceOfSatisfying(
+                        PartialCancellationException.class,
+                        error -> assertThat(error.getProgress()).isEqualTo(Map.of(RUN, Progress.STOPPING)))
+                .hasMessageContaining("cannot cancel run b6");
+        assertThat(requests).containsExactly("PUT /b6 ", "PUT /b7 ");
+    }
+
     private void addStatus(String check, String login, String state, String path) {
         reports.add(Report.ofCommitStatus(check, login, state, "", "http://127.0.0.1" + path));
     }
 
     private Progress cancelRun(String path, String body) {
+        return createCanceller(path, body).cancelRuns(List.of(RUN)).getOrDefault(RUN, Progress.UNSUPPORTED);
+    }
+
+    private HttpCanceller createCanceller(String path, String body) {
         CiHost host = new CiHost() {
             @Override
             public Map<CiRun, CiObservation> readObservations(List<CiRun> runs) {
@@ -99,8 +129,6 @@ class HttpCancellerTest {
         };
         HttpTemplate template = new HttpTemplate(
                 "PUT", "http://127.0.0.1:" + server.getAddress().getPort() + path, List.of(), body, Optional.empty());
-        return new HttpCanceller(host, new CiCancellation.HttpRequest(template))
-                .cancelRuns(List.of(RUN))
-                .getOrDefault(RUN, Progress.UNSUPPORTED);
+        return new HttpCanceller(host, new CiCancellation.HttpRequest(template));
     }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ final class BranchPusher implements CiStep {
     private final WriteGate gate;
     private final PushLimit limit;
     private final int maxBranchCount;
+    private final IntSupplier maxRunCount;
     private final LongSupplier clockMs;
     private final long startedAtMs;
     private final BranchInventory inventory;
@@ -69,12 +71,14 @@ final class BranchPusher implements CiStep {
             WriteGate gate,
             PushLimit limit,
             int maxBranchCount,
+            IntSupplier maxRunCount,
             LongSupplier clockMs) {
         this.queue = queue;
         this.remote = remote;
         this.gate = gate;
         this.limit = limit;
         this.maxBranchCount = maxBranchCount;
+        this.maxRunCount = maxRunCount;
         this.maxCreationCount = maxBranchCount;
         this.clockMs = clockMs;
         this.startedAtMs = clockMs.getAsLong();
@@ -205,7 +209,9 @@ final class BranchPusher implements CiStep {
         long pushNumber = state.ledger().pushCount() + 1;
         List<CiBranch> branches = deletesAlone
                 ? List.of()
-                : preparer.prepareBranches(waitingRuns, maxCreationCount, nowMs).stream()
+                : preparer
+                        .prepareBranches(waitingRuns, Math.min(maxCreationCount, maxRunCount.getAsInt()), nowMs)
+                        .stream()
                         .map(branch -> branch.withPushNumber(pushNumber))
                         .toList();
         boolean deletes = branches.isEmpty() ? deletionAtMs <= nowMs : !deletions.isFailing();

@@ -36,7 +36,14 @@ final class CiDriver {
             Function<CiStep, StepScheduler> schedulerFactory) {
         this.clockMs = clockMs;
         this.tracker = new RunTracker(client, settings);
-        this.pusher = new BranchPusher(queue, remote, gate, limit, settings.maxBranchesPerPush(), clockMs);
+        this.pusher = new BranchPusher(
+                queue,
+                remote,
+                gate,
+                limit,
+                settings.maxBranchesPerPush(),
+                () -> client.host().getMaxRunsPerPush(client.reporter()),
+                clockMs);
         this.observer = new RunObserver(queue, client.host(), tracker, settings, clockMs);
         this.canceller = new RunCanceller(client.canceller(), gate, tracker, settings, clockMs);
         this.pushSteps = schedulerFactory.apply(pusher);

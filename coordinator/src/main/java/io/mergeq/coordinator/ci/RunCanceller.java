@@ -3,6 +3,7 @@ package io.mergeq.coordinator.ci;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.ci.CiCanceller;
 import io.mergeq.codehost.ci.CiRun;
+import io.mergeq.codehost.ci.PartialCancellationException;
 import io.mergeq.coordinator.WriteGate;
 import io.mergeq.loop.Backoff;
 import java.util.List;
@@ -26,6 +27,7 @@ final class RunCanceller implements CiStep {
     private final long silenceMs;
     private final long minIntervalMs;
     private final RetryState requests = new RetryState();
+    private final RetryState refusals = new RetryState();
     private final Backoff repeatBackoff = new Backoff(MIN_REPEAT_INTERVAL_MS, MAX_REPEAT_INTERVAL_MS);
     private Runnable progressListener = () -> {};
     private long nextRequestAtMs = Long.MIN_VALUE;
@@ -49,6 +51,7 @@ final class RunCanceller implements CiStep {
 
     Optional<String> findProblem() {
         return requests.findProblem(clockMs.getAsLong())
+                .or(() -> refusals.findProblem(clockMs.getAsLong()))
                 .map(error -> "the team's CI cannot be asked to stop or confirm its runs, so they keep their slots: "
                         + error);
     }
@@ -58,6 +61,7 @@ final class RunCanceller implements CiStep {
         long nowMs = clockMs.getAsLong();
         if (tracker.mapRuns(runs -> runs.findAny().isEmpty())) {
             requests.recordSuccess();
+            refusals.recordSuccess();
             return IDLE;
         } else if (!gate.isOpen()) {
             // A restored copy must not stop the runs of the cluster that owns the repository.
@@ -68,7 +72,9 @@ final class RunCanceller implements CiStep {
             return allowedAtMs - nowMs;
         }
         List<CiRun> obsoleteRuns = listRuns(TrackedRun::needsCancellation);
-        if (!listRuns(run -> run.needsCancellation() && !run.isCancelAttempted())
+        if (obsoleteRuns.isEmpty()) {
+            refusals.recordSuccess();
+        } else if (!listRuns(run -> run.needsCancellation() && !run.isCancelAttempted())
                 .isEmpty()) {
             repeatBackoff.resetDelay();
             repeatAtMs = nowMs;
@@ -90,7 +96,7 @@ final class RunCanceller implements CiStep {
     }
 
     private void cancelRuns(List<CiRun> runs) {
-        Map<CiRun, CiCanceller.Progress> progress = sendRequest(() -> canceller.cancelRuns(runs), Map.of());
+        Map<CiRun, CiCanceller.Progress> progress = sendRequest(() -> requestCancellations(runs), Map.of());
         long nowMs = clockMs.getAsLong();
         runs.forEach(run ->
                 tracker.updateRun(run.commit(), tracked -> tracked.recordCancellation(progress.get(run), nowMs)));
@@ -100,6 +106,18 @@ final class RunCanceller implements CiStep {
                         progress.containsValue(CiCanceller.Progress.DEFERRED) ? MIN_REPEAT_INTERVAL_MS : 0);
         repeatAtMs = nowMs + repeatBackoff.takeDelayMs();
         progressListener.run();
+    }
+
+    /** An error for some runs delays no request for another, so it does not count as one of {@link #requests}. */
+    private Map<CiRun, CiCanceller.Progress> requestCancellations(List<CiRun> runs) {
+        try {
+            Map<CiRun, CiCanceller.Progress> progress = canceller.cancelRuns(runs);
+            refusals.recordSuccess();
+            return progress;
+        } catch (PartialCancellationException e) {
+            refusals.recordFailure(String.valueOf(e.getMessage()), clockMs.getAsLong());
+            return e.getProgress();
+        }
     }
 
     private void findEndedRuns(List<CiRun> runs) {

@@ -3,8 +3,8 @@ package io.mergeq.coordinator.ci;
 import com.google.common.primitives.Longs;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.ci.CiHost;
+import io.mergeq.codehost.ci.CiObservation;
 import io.mergeq.codehost.ci.CiRun;
-import io.mergeq.codehost.ci.CiRunState;
 import io.mergeq.config.Values;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.model.BuildReport;
@@ -60,6 +60,7 @@ final class RunObserver implements CiStep {
         long nowMs = clockMs.getAsLong();
         return reads.findProblem(nowMs)
                 .map(error -> "the results of the team's CI cannot be read: " + error)
+                .or(() -> describeOmissions(nowMs))
                 .or(() -> describeInterruption(nowMs))
                 .or(() -> describeDelays(nowMs))
                 .or(() -> describeSilence(nowMs))
@@ -124,23 +125,23 @@ final class RunObserver implements CiStep {
             selected.forEach(TrackedRun::clearReadRequest);
             return selected.stream().map(run -> run.run).toList();
         });
-        Map<CiRun, CiRunState> states = Map.of();
+        Map<CiRun, CiObservation> observations = Map.of();
         try {
-            states = host.readStates(batch);
+            observations = host.readObservations(batch);
             reads.recordSuccess();
         } catch (CodeHostException e) {
             reads.recordFailure(String.valueOf(e.getMessage()), clockMs.getAsLong());
         }
         for (CiRun run : batch) {
-            CiRunState state = states.get(run);
-            if (state != null) {
-                tracker.recordState(run.commit(), state, nowMs);
+            CiObservation observation = observations.get(run);
+            if (observation != null) {
+                tracker.recordObservation(observation, nowMs);
             } else {
-                tracker.updateRun(run.commit(), tracked -> tracked.requestRead(nowMs));
+                tracker.updateRun(run.commit(), tracked -> tracked.recordOmittedRead(nowMs));
             }
         }
-        nextReadAtMs =
-                nowMs + Math.max(settings.minReadIntervalMs(), states.size() < batch.size() ? DEFERRAL_DELAY_MS : 0);
+        nextReadAtMs = nowMs
+                + Math.max(settings.minReadIntervalMs(), observations.size() < batch.size() ? DEFERRAL_DELAY_MS : 0);
         if (isPoll) {
             nextPollAtMs = nowMs + Math.min(settings.pollIntervalMs(), BATCH_POLL_INTERVAL_MS);
         }
@@ -157,6 +158,14 @@ final class RunObserver implements CiStep {
                 }
             }
         }
+    }
+
+    private Optional<String> describeOmissions(long nowMs) {
+        return tracker.mapRuns(runs -> runs.filter(run -> run.isOmittedSince(nowMs - settings.startTimeoutMs()))
+                .findFirst()
+                .map(run -> "the results of run " + run.getId() + " have not been read for "
+                        + Values.formatDuration(Duration.ofMillis(settings.startTimeoutMs()))
+                        + ", because of the code host's rate limits or its errors for commit " + run.run.commit()));
     }
 
     /** A release is no lasting remedy, because the next failed run keeps its slot in the same way. */

@@ -2,6 +2,7 @@ package io.mergeq.coordinator.ci;
 
 import com.google.common.collect.EvictingQueue;
 import io.mergeq.codehost.ci.CiClient;
+import io.mergeq.codehost.ci.CiObservation;
 import io.mergeq.codehost.ci.CiRunState;
 import io.mergeq.core.model.CiBranch;
 import io.mergeq.core.model.RunRecord;
@@ -45,7 +46,8 @@ final class RunTracker {
                                 record,
                                 client.reporter(),
                                 settings,
-                                client.canceller().readsCi(),
+                                client.canceller(),
+                                this::getMaxPassDurationMs,
                                 state.timeMs(),
                                 nowMs));
                 run.updateRecord(record, state.timeMs(), nowMs);
@@ -61,11 +63,12 @@ final class RunTracker {
      * Records a read that began at {@code readAtMs}. A CI posts its statuses in order, so one that arrives late shows that those of later
      * runs are not lost. Replacing these runs would lengthen the CI's backlog until every status is too late.
      */
-    synchronized void recordState(String commit, CiRunState state, long readAtMs) {
-        TrackedRun run = runsByCommit.get(commit);
+    synchronized void recordObservation(CiObservation observation, long readAtMs) {
+        TrackedRun run = runsByCommit.get(observation.commit());
         if (run == null) {
             return;
         }
+        CiRunState state = run.computeState(observation);
         if (run.isLateStatus(state)) {
             runsByCommit.values().stream()
                     .dropWhile(other -> !other.equals(run))
@@ -79,9 +82,11 @@ final class RunTracker {
 
     /** Returns the time without a status after which a running check is a problem. */
     synchronized long computeMaxSilenceMs() {
-        return settings.startTimeoutMs()
-                + MAX_DURATION_RATIO
-                        * recentPassDurationsMs.stream().max(Long::compare).orElse(INITIAL_DURATION_MS);
+        return settings.startTimeoutMs() + MAX_DURATION_RATIO * getMaxPassDurationMs();
+    }
+
+    private synchronized long getMaxPassDurationMs() {
+        return recentPassDurationsMs.stream().max(Long::compare).orElse(INITIAL_DURATION_MS);
     }
 
     /** Returns the result of {@code action}, which may modify the runs but must not keep them. */

@@ -1,10 +1,15 @@
 package io.mergeq.coordinator.ci;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.Streams;
 import io.mergeq.api.ApiJson;
 import io.mergeq.codehost.ci.CheckState;
 import io.mergeq.codehost.ci.CiCanceller;
+import io.mergeq.codehost.ci.CiObservation;
+import io.mergeq.codehost.ci.CiObservation.Continuation;
 import io.mergeq.codehost.ci.CiReporter;
 import io.mergeq.codehost.ci.CiRun;
+import io.mergeq.codehost.ci.CiRunEvaluator;
 import io.mergeq.codehost.ci.CiRunState;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.model.BuildId;
@@ -15,9 +20,13 @@ import io.mergeq.core.model.CiStart;
 import io.mergeq.core.model.RunRecord;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +41,14 @@ final class TrackedRun {
     /** A CI can create the builds of one push some time apart, and posts the last status after the end. */
     private static final int REQUIRED_END_REPORT_COUNT = 2;
 
+    /** How long a failed build may need to stop after an accepted request, if it posts no further status. */
+    private static final long STOP_DURATION_MS = 15_000;
+
     final CiRun run;
     private final CiSettings settings;
     private final boolean readsCi;
+    private final boolean acceptsRequests;
+    private final LongSupplier maxPassDurationMs;
     private final long fundedAtMs;
     private RunRecord record;
     private @Nullable CiRunState state;
@@ -46,10 +60,18 @@ final class TrackedRun {
     /** The next read that no poll may replace. */
     private long readDueAtMs = NEVER;
 
+    /** When the host first omitted the run from a read, since the latest successful one. */
+    private long omittedAtMs = NEVER;
+
+    /** When the CI first accepted a request to stop the run. */
+    private long stopRequestedAtMs = NEVER;
+
+    /** When the first read that showed a failed check began. */
+    private long failedAtMs = NEVER;
+
     private long stateChangedAtMs;
     private CiCanceller.@Nullable Progress progress;
     private boolean isCancelAttempted;
-    private boolean wasStoppedByRequest;
     private int endReportCount;
     private boolean wasReportedEnded;
 
@@ -57,7 +79,13 @@ final class TrackedRun {
     private long endedAtMs = NEVER;
 
     TrackedRun(
-            RunRecord record, CiReporter reporter, CiSettings settings, boolean readsCi, long queueTimeMs, long nowMs) {
+            RunRecord record,
+            CiReporter reporter,
+            CiSettings settings,
+            CiCanceller canceller,
+            LongSupplier maxPassDurationMs,
+            long queueTimeMs,
+            long nowMs) {
         CiBranch branch = Objects.requireNonNull(record.ciBranch());
         this.run = new CiRun(
                 branch.formatName(),
@@ -66,7 +94,9 @@ final class TrackedRun {
                 reporter,
                 Instant.ofEpochMilli(branch.createdAtMs()));
         this.settings = settings;
-        this.readsCi = readsCi;
+        this.readsCi = canceller.readsCi();
+        this.acceptsRequests = !canceller.equals(CiCanceller.UNSUPPORTED);
+        this.maxPassDurationMs = maxPassDurationMs;
         this.record = record;
         this.fundedAtMs = nowMs - (queueTimeMs - record.spec().startedAtMs());
         this.readAtMs = nowMs;
@@ -95,9 +125,18 @@ final class TrackedRun {
         readDueAtMs = Math.min(readDueAtMs, nowMs);
     }
 
-    /** Returns when a webhook, the timeout or a confirmed end calls for a read. */
+    void recordOmittedRead(long nowMs) {
+        omittedAtMs = Math.min(omittedAtMs, nowMs);
+        requestRead(nowMs);
+    }
+
+    boolean isOmittedSince(long timeMs) {
+        return omittedAtMs <= timeMs;
+    }
+
+    /** Returns when a webhook, the timeout or an end that no status announces calls for a read. */
     long getReadDueAtMs() {
-        return LongStream.of(timeoutAtMs, endedAtMs)
+        return LongStream.of(timeoutAtMs, endedAtMs, computeContinuationEndMs())
                 .filter(timeMs -> timeMs > readAtMs)
                 .reduce(readDueAtMs, Math::min);
     }
@@ -105,6 +144,19 @@ final class TrackedRun {
     /** Must precede a read, so that a webhook during it causes another. */
     void clearReadRequest() {
         readDueAtMs = NEVER;
+    }
+
+    /** Returns the state after {@code observation}. It continues from the replicated record, so a new leader forgets no result. */
+    CiRunState computeState(CiObservation observation) {
+        Map<String, CheckState> recordedChecks = new HashMap<>();
+        Streams.forEachPair(
+                run.checks().stream(),
+                record.ciCheckStates().stream(),
+                (check, name) -> recordedChecks.put(check, CheckState.valueOf(Ascii.toUpperCase(name))));
+        if (state != null) {
+            state.checks().forEach((check, own) -> recordedChecks.merge(check, own, CheckState::applyObservation));
+        }
+        return CiRunEvaluator.computeState(run, observation, recordedChecks);
     }
 
     void recordState(CiRunState newState, long startedAtMs) {
@@ -118,6 +170,10 @@ final class TrackedRun {
         }
         state = newState;
         readAtMs = startedAtMs;
+        omittedAtMs = NEVER;
+        if (hasFailedCheck()) {
+            failedAtMs = Math.min(failedAtMs, startedAtMs);
+        }
     }
 
     /** Returns whether the CI should stop the run, because nothing that it can still report matters. */
@@ -130,7 +186,9 @@ final class TrackedRun {
     /** {@code newProgress} is null if the request failed. */
     void recordCancellation(CiCanceller.@Nullable Progress newProgress, long nowMs) {
         isCancelAttempted |= newProgress != CiCanceller.Progress.DEFERRED;
-        wasStoppedByRequest |= newProgress == CiCanceller.Progress.STOPPING && readsCi;
+        if (newProgress == CiCanceller.Progress.STOPPING) {
+            stopRequestedAtMs = Math.min(stopRequestedAtMs, nowMs);
+        }
         progress = newProgress;
         if (newProgress == CiCanceller.Progress.ENDED) {
             endedAtMs = nowMs;
@@ -178,14 +236,14 @@ final class TrackedRun {
         }
         findReport()
                 .map(report -> CiReports.createFinish(record, report))
-                .or(this::findEarlyFailure)
+                .or(this::findEarlyVerdict)
                 .ifPresent(commands::add);
         return commands;
     }
 
     /** Returns what an operator must know if the run, or one of its checks, is overdue. */
     Optional<String> findDelay(long nowMs) {
-        if (state == null || state.hasEnded() || state.checks().containsValue(CheckState.RUNNING)) {
+        if (state == null || state.hasEnded() || state.openJobs().containsValue(CheckState.RUNNING)) {
             return Optional.empty();
         }
         long waitMs = nowMs - (state.phase() == CiRunState.Phase.NOT_STARTED ? fundedAtMs : stateChangedAtMs);
@@ -196,7 +254,7 @@ final class TrackedRun {
     /** Returns the states of the checks if one is running, and none has reported for {@code maxSilenceMs}. */
     Optional<String> findSilence(long nowMs, long maxSilenceMs) {
         return state != null
-                        && state.checks().containsValue(CheckState.RUNNING)
+                        && state.openJobs().containsValue(CheckState.RUNNING)
                         && nowMs - stateChangedAtMs >= maxSilenceMs
                 ? Optional.of(describeChecks(state))
                 : Optional.empty();
@@ -213,10 +271,8 @@ final class TrackedRun {
 
     private Optional<BuildReport> findReport() {
         boolean isCancelling = record.cancelReason() != null;
-        if (state != null && state.hasEnded()) {
-            return Optional.of(createResult(state));
-        } else if (state != null && state.isInterrupted() && settings.failsFast()) {
-            return Optional.of(createResult(state.withoutLaterStages()));
+        if (state != null && (state.hasEnded() || (state.isInterrupted() && settings.failsFast()))) {
+            return readAtMs < computeContinuationEndMs() ? Optional.empty() : Optional.of(createResult(state));
         } else if (endedAtMs != NEVER && (isCancelling || (state != null && readAtMs >= endedAtMs))) {
             return Optional.of(createResultWithoutStatus("the CI has ended the run"));
         }
@@ -227,30 +283,45 @@ final class TrackedRun {
                 : Optional.empty();
     }
 
-    /** A failed check decides the result. The unreported checks may still start, so the slot stays charged. */
-    private Optional<Command.FinishCiRun> findEarlyFailure() {
-        return state != null
-                        && state.isInterrupted()
-                        && hasFailedCheck()
-                        && record.cancelReason() == null
-                        && findDelay(readAtMs).isPresent()
+    /**
+     * Returns the time until which the build of a failed check may continue. Unless it posts another result, it ends soon after a
+     * request to stop it. Without one, a build of a CI that posts failures early lasts about as long as one that passes.
+     */
+    private long computeContinuationEndMs() {
+        if (state == null || state.continuation() == Continuation.NONE || readsCi || endedAtMs != NEVER) {
+            return Long.MIN_VALUE;
+        } else if (stopRequestedAtMs != NEVER) {
+            return failedAtMs > stopRequestedAtMs ? Long.MIN_VALUE : stopRequestedAtMs + STOP_DURATION_MS;
+        } else if (acceptsRequests && !isCancelAttempted) {
+            return NEVER;
+        }
+        return state.continuation() == Continuation.LIKELY
+                ? Math.min(timeoutAtMs, failedAtMs + maxPassDurationMs.getAsLong())
+                : Long.MIN_VALUE;
+    }
+
+    /** The required checks have decided the result, but something of the run may still execute, so the slot stays charged. */
+    private Optional<Command.FinishCiRun> findEarlyVerdict() {
+        return state != null && state.result() != null && record.cancelReason() == null
                 ? Optional.of(new Command.FinishCiRun(
-                        getId(), createFailure(state), /* hasBranch= */ true, /* keepsSlot= */ true))
+                        getId(), createResult(state), /* hasBranch= */ true, /* keepsSlot= */ true))
                 : Optional.empty();
     }
 
-    private BuildReport createResult(CiRunState ended) {
-        if (ended.phase() == CiRunState.Phase.PASSED) {
+    /** An interrupted run without a failed check has no result. */
+    private BuildReport createResult(CiRunState decided) {
+        CiRunState.Phase result = Objects.requireNonNullElse(decided.result(), CiRunState.Phase.CANCELLED);
+        if (result == CiRunState.Phase.PASSED) {
             return BuildReport.of(BuildResult.PASSED);
         } else if (record.cancelReason() != null
-                && (ended.phase() == CiRunState.Phase.CANCELLED || progress != CiCanceller.Progress.UNSUPPORTED)) {
+                && (result == CiRunState.Phase.CANCELLED || progress != CiCanceller.Progress.UNSUPPORTED)) {
             // Some CI systems report a cancelled check as failed.
             return BuildReport.of(BuildResult.CANCELLED);
         }
-        return ended.phase() == CiRunState.Phase.FAILED
-                ? createFailure(ended)
+        return result == CiRunState.Phase.FAILED
+                ? createFailure(decided)
                 : CiReports.createReport(
-                        BuildResult.LOST, "the CI has ended the run without a result: " + describeChecks(ended));
+                        BuildResult.LOST, "the CI has ended the run without a result: " + describeChecks(decided));
     }
 
     private BuildReport createResultWithoutStatus(String cause) {
@@ -260,7 +331,7 @@ final class TrackedRun {
             return createFailure(state);
         }
         // Only a run that was still running at its timeout may have hung because of its changes.
-        return wasStoppedByRequest
+        return readsCi && stopRequestedAtMs != NEVER
                 ? CiReports.createReport(
                         BuildResult.LOST, "the run exceeded the CI's timeout: " + describeChecks(state))
                 : CiReports.createReport(BuildResult.CANCELLED, cause + ", but " + describeChecks(state));
@@ -283,18 +354,31 @@ final class TrackedRun {
         return state != null && state.attemptCount() > (start == null ? 0 : start.attemptCount());
     }
 
-    /** A read after the deadline must show that no check has started since, or still waits for a machine. */
+    /** A read after the deadline must show that no job has started since, and that none waits for a machine. */
     private boolean hasTimedOut() {
         return state != null
                 && readAtMs >= timeoutAtMs
                 && !hasNewAttempt()
-                && !state.checks().containsValue(CheckState.QUEUED);
+                && !state.openJobs().containsValue(CheckState.QUEUED)
+                && !mayStartUnreportedCheck(state);
+    }
+
+    /** The CI's timeout has not begun for a check that waits without a status. Actions list the jobs that wait. */
+    private boolean mayStartUnreportedCheck(CiRunState current) {
+        boolean endsOtherCheck =
+                current.hasStoppedCheck() || !current.openJobs().isEmpty();
+        return current.checks().containsValue(CheckState.UNREPORTED)
+                && !(endsOtherCheck
+                        && (settings.failsFast() || readsCi || run.reporter() instanceof CiReporter.Actions));
     }
 
     private static String describeChecks(CiRunState state) {
-        return state.checks().entrySet().stream()
+        Map<String, CheckState> states = new LinkedHashMap<>(state.checks());
+        states.putAll(state.openJobs());
+        return states.entrySet().stream()
                 .filter(check -> check.getValue() != CheckState.PASSED)
-                .map(check -> "check " + check.getKey()
+                .map(check -> (state.checks().containsKey(check.getKey()) ? "check " : "job ")
+                        + check.getKey()
                         + (check.getValue() == CheckState.UNREPORTED
                                 ? " never reported"
                                 : " was last reported as " + ApiJson.formatEnum(check.getValue())))

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.codehost.ci.BuildbotCanceller;
 import io.mergeq.codehost.ci.CheckState;
 import io.mergeq.codehost.ci.CiClient;
+import io.mergeq.codehost.ci.CiObservation;
 import io.mergeq.codehost.ci.CiReporter;
-import io.mergeq.codehost.ci.CiRunState;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.BuildKind;
@@ -17,8 +17,8 @@ import io.mergeq.core.model.RunRecord;
 import io.mergeq.core.model.RunSpec;
 import io.mergeq.core.model.SessionId;
 import java.net.URI;
+import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -43,13 +43,13 @@ class RunTrackerTest {
                         CiLedger.INITIAL,
                         ids.stream().map(RunTrackerTest::createRun).toList()),
                 0);
-        ids.forEach(id -> tracker.recordState(formatCommit(id), createState(CheckState.UNREPORTED), 0));
+        ids.forEach(id -> tracker.recordObservation(createObservation(id, CheckState.UNREPORTED), 0));
         ids.forEach(id -> tracker.updateRun(formatCommit(id), run -> run.recordEndReport(true, 30_000)));
 
-        tracker.recordState(formatCommit(2), createState(CheckState.QUEUED), 40_000);
+        tracker.recordObservation(createObservation(2, CheckState.QUEUED), 40_000);
         ids.forEach(id -> tracker.updateRun(formatCommit(id), run -> run.recordEndReport(true, 60_000)));
-        tracker.recordState(formatCommit(1), createState(CheckState.UNREPORTED), 60_000);
-        tracker.recordState(formatCommit(3), createState(CheckState.UNREPORTED), 60_000);
+        tracker.recordObservation(createObservation(1, CheckState.UNREPORTED), 60_000);
+        tracker.recordObservation(createObservation(3, CheckState.UNREPORTED), 60_000);
 
         List<Command> commands = tracker.mapRuns(
                 runs -> runs.flatMap(run -> run.listCommands().stream()).toList());
@@ -71,8 +71,12 @@ class RunTrackerTest {
                 List.of());
     }
 
-    private static CiRunState createState(CheckState state) {
-        return new CiRunState(CiRunState.Phase.NOT_STARTED, Map.of("test", state), List.of(), null, 0);
+    private static CiObservation createObservation(int number, CheckState state) {
+        return new CiObservation(
+                formatCommit(number),
+                List.of(new CiObservation.Report("test", new CiReporter.Account("ci"), state, "", "")),
+                List.of(),
+                Instant.EPOCH);
     }
 
     private static String formatCommit(int number) {
