@@ -31,6 +31,10 @@ public record BranchRules(int approvalCount, List<RequiredCheck> requiredChecks)
             return approved && commit.equals(headCommit);
         }
 
+        public Review withUnknownBase() {
+            return new Review(user, approved, commit, "", time, submittedAt, survivesPush);
+        }
+
         /** Returns an approval of {@code headCommit} if the host keeps this one, and otherwise this review. */
         public Review applyToCommit(String headCommit) {
             return approved && survivesPush && !commit.isEmpty()

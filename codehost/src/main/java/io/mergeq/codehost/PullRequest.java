@@ -43,8 +43,22 @@ public record PullRequest(
     /** The branch that a pull request targets, and its tip, which is empty if the branch was deleted. */
     public record BaseBranch(String name, String commit, boolean isProtected) {}
 
-    /** An addition of the queue's label by {@code user}. {@code timeS} is a Unix time, or 0 if unknown. */
-    public record LabelEvent(String id, long timeS, String user, boolean userCanWrite) {}
+    /**
+     * An addition of the queue's label by {@code user}.
+     *
+     * @param timeS a Unix time, or 0 if unknown
+     * @param replacedBase the base at that time if somebody other than mergeq has changed the base since, and otherwise null
+     */
+    public record LabelEvent(
+            String id,
+            long timeS,
+            String user,
+            boolean userCanWrite,
+            @Nullable String replacedBase) {
+        public LabelEvent(String id, long timeS, String user, boolean userCanWrite) {
+            this(id, timeS, user, userCanWrite, null);
+        }
+    }
 
     /** An addition of the label for urgency by {@code user}. */
     public record UrgentLabel(String eventId, String user) {}

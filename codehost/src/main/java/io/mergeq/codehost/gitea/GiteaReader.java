@@ -112,7 +112,10 @@ final class GiteaReader {
                             event.path("id").asText(),
                             GiteaTimeline.parseCreationTime(event).getEpochSecond(),
                             event.at("/user/login").asText(),
-                            writers.canWrite(pull, timeline.get(), event)))
+                            writers.canWrite(pull, timeline.get(), event),
+                            timeline.get()
+                                    .findReplacedBase(event.path("id").asLong(), botName.get())
+                                    .orElse(null)))
                     // An imported pull request has labels without events.
                     .orElse(new PullRequest.LabelEvent("", 0, "an unknown user", /* userCanWrite= */ false));
             requirements = readRequirements(pull, timeline.get(), reviews, statuses.get());
@@ -214,7 +217,9 @@ final class GiteaReader {
             String baseBranch = time == 0
                     ? ""
                     : timeline.findBaseBranch(time, pull.at("/base/ref").asText());
-            if (!baseBranch.equals(protection.branch()) && timeline.hasReplacedBase(time, botName.get())) {
+            if (baseBranch.equals(protection.branch())
+                    ? timeline.findReplacedBase(time, botName.get()).isPresent()
+                    : timeline.hasReplacedBase(time, botName.get())) {
                 baseBranch = "";
             }
             // A review against another branch is official by that branch's rule.

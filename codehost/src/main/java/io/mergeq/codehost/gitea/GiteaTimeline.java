@@ -88,6 +88,15 @@ record GiteaTimeline(List<JsonNode> events) {
                         && !event.at("/user/login").asText().equals(botName));
     }
 
+    /** Returns the base that a user other than {@code botName} first replaced after {@code time}. The deletion of a base does that too. */
+    Optional<String> findReplacedBase(long time, String botName) {
+        return streamEvents("change_target_branch")
+                .filter(event -> getTime(event) > time
+                        && !event.at("/user/login").asText().equals(botName))
+                .map(event -> event.path("old_ref").asText())
+                .findFirst();
+    }
+
     /** Returns the time of the review {@code id}, or 0 if its event is missing. */
     long findReviewTime(long id) {
         return streamEvents("review")

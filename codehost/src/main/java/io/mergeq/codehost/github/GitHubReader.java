@@ -209,7 +209,10 @@ final class GitHubReader {
                                     event.path("id").asText(),
                                     GitHubTimeline.parseTime(event.path("createdAt")),
                                     login,
-                                    writers.contains(login));
+                                    writers.contains(login),
+                                    new GitHubTimeline(pull)
+                                            .findReplacedBase(event)
+                                            .orElse(null));
                         })
                         .orElse(null),
                 labelEvent

@@ -42,11 +42,14 @@ record GitHubRequirements(JsonNode pull, GitHubRules rules, GitHubChecks checks,
                 .map(review -> {
                     long time = GitHubTimeline.parseTime(review.path("submittedAt"));
                     String baseBranch = timeline.findBaseBranch(time);
+                    boolean isBaseUnknown = baseBranch.equals(rules.branch())
+                            ? timeline.findReplacedBase(time).isPresent()
+                            : timeline.hasReplacedBase(time);
                     return new BranchRules.Review(
                             review.at("/author/login").asText(),
                             review.path("state").asText().equals("APPROVED"),
                             review.at("/commit/oid").asText(),
-                            !baseBranch.equals(rules.branch()) && timeline.hasReplacedBase(time) ? "" : baseBranch,
+                            isBaseUnknown ? "" : baseBranch,
                             time,
                             Instant.ofEpochSecond(time),
                             rules.keepsApprovals());

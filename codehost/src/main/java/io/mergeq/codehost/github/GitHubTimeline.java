@@ -58,6 +58,23 @@ record GitHubTimeline(JsonNode pull) {
                                 && event.at("/actor/__typename").asText().equals("User")));
     }
 
+    /** Returns the base that a user or GitHub itself first replaced after {@code event}. */
+    Optional<String> findReplacedBase(JsonNode event) {
+        return findReplacedBase(streamEvents().dropWhile(other -> !other.equals(event)));
+    }
+
+    /** Like {@link #findReplacedBase(JsonNode)}, for the changes after the second {@code time}. */
+    Optional<String> findReplacedBase(long time) {
+        return findReplacedBase(streamEvents().filter(event -> getTime(event) > time));
+    }
+
+    private static Optional<String> findReplacedBase(Stream<JsonNode> events) {
+        return events.filter(event -> event.has("oldBase")
+                        && !event.at("/actor/__typename").asText().equals("Bot"))
+                .map(event -> event.path("oldBase").asText())
+                .findFirst();
+    }
+
     PullRequest.HeadHistory computeHistory() {
         // GitHub has no event for a push, but a review names the commit that the branch had reached.
         NavigableMap<Long, String> commitsByTime = new TreeMap<>();

@@ -51,7 +51,7 @@ final class ApprovalRules {
      */
     Optional<String> findUnmetRequirement(
             PullRequest pullRequest, List<String> stackedApprovers, @Nullable QueueEntry submitted) {
-        List<BranchRules.Review> reviews = pullRequest.requirements().reviews();
+        List<BranchRules.Review> reviews = listReviews(pullRequest);
         Optional<String> reason = findUnmetRequirement(pullRequest, reviews, stackedApprovers, submitted);
         if (reason.isEmpty()) {
             return reason;
@@ -62,6 +62,28 @@ final class ApprovalRules {
         return keptReviews.equals(reviews)
                 ? reason
                 : findUnmetRequirement(pullRequest, keptReviews, stackedApprovers, submitted);
+    }
+
+    /**
+     * Returns the reviews. The deletion of a base closes its pull requests, unless it moves them. So after a reopening, the base of an
+     * approval is known only if the queue has recorded that branch since.
+     */
+    private List<BranchRules.Review> listReviews(PullRequest pullRequest) {
+        return pullRequest.requirements().reviews().stream()
+                .map(review -> review.approved()
+                                && review.baseBranch().equals(host.getMainlineBranch())
+                                && pullRequest.history().get().recordedRewriteTime() > review.time()
+                                && queue.getRepository().isRecordedOnlyAfter(review.submittedAt())
+                        ? review.withUnknownBase()
+                        : review)
+                .toList();
+    }
+
+    /** Returns whether somebody has approved {@code pullRequest} against its current base. */
+    boolean hasApprovalAgainstBase(PullRequest pullRequest) {
+        return listReviews(pullRequest).stream()
+                .anyMatch(review -> review.approved()
+                        && review.baseBranch().equals(pullRequest.base().name()));
     }
 
     /** Applies the approval of an earlier commit to the head, if the host's rules keep it and the diff is the same. */
@@ -103,7 +125,7 @@ final class ApprovalRules {
 
     /** Returns the approvals of the head commit whose diff was not against the mainline. */
     List<BranchRules.Review> listStackedApprovals(PullRequest pullRequest) {
-        return pullRequest.requirements().reviews().stream()
+        return listReviews(pullRequest).stream()
                 .filter(review -> review.approvesCommit(pullRequest.headCommit())
                         && !review.baseBranch().equals(host.getMainlineBranch()))
                 .toList();
@@ -132,10 +154,11 @@ final class ApprovalRules {
         String parentId = entry.origin().baseChangeId();
         if (parentId == null || review.baseBranch().equals(host.getMainlineBranch())) {
             return repository.listUnshownPaths(
-                    entry.id(), showedOnlyOwnCommits(pullRequest, review, entry) ? MAX_TIME : review.submittedAt());
+                    entry.change(), showedOnlyOwnCommits(pullRequest, review, entry) ? MAX_TIME : review.submittedAt());
         }
         ParentAtTime key = new ParentAtTime(new ChangeId(parentId), review.time());
-        return repository.listUnshownPaths(entry.id(), Caches.loadValue(parentTips, key, () -> listParentTips(key)));
+        return repository.listUnshownPaths(
+                entry.change(), Caches.loadValue(parentTips, key, () -> listParentTips(key)));
     }
 
     /** Returns whether the host's record proves that the mainline had all other commits of {@code entry} before {@code review}. */
@@ -180,7 +203,7 @@ final class ApprovalRules {
                 submitted == null
                         ? repository.listShownPaths(
                                 pullRequest.headCommit(), pullRequest.base().commit())
-                        : repository.listOwnPaths(submitted.id()),
+                        : repository.listOwnPaths(submitted.change()),
                 owner -> matcher.hasApproved(owner, approvals));
     }
 }

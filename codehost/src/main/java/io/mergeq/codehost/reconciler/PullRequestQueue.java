@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * The replicated queue, as the reconciler uses it. Methods are thread-safe, block, and throw an unchecked exception without
@@ -86,8 +87,14 @@ public interface PullRequestQueue {
     /** Does nothing if the change {@code id} is final. */
     void applyUrgencyControl(ChangeId id, UrgencyControl control);
 
-    /** Submits exactly {@code commit}. */
-    Answer submitEntry(Attempt attempt, String commit, PullRequestOrigin origin, String submitter, String message);
+    /** Submits exactly {@code commit}. {@code check} gets the analyzed change before the queue does, and returns the reason for a refusal. */
+    Answer submitEntry(
+            Attempt attempt,
+            String commit,
+            PullRequestOrigin origin,
+            String submitter,
+            String message,
+            Function<QueueEntry, Optional<String>> check);
 
     /** States that the pull request of change {@code id} still asks for it to land. Only a restored or recovered change needs that. */
     void confirmChange(ChangeId id, String actor);

@@ -3,23 +3,27 @@ package io.mergeq.codehost.reconciler;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.Verdict;
 import io.mergeq.git.CommitFiles;
+import io.mergeq.git.GitChange;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 
 /** The git repository, as the reconciler uses it. Methods are thread-safe, block, and throw a {@link CodeHostException} if git fails. */
 public interface PullRequestRepository {
-    /** Returns the paths in which change {@code id} lands edits that its diff against one of {@code targetTips} did not show. */
-    List<String> listUnshownPaths(ChangeId id, List<String> targetTips);
+    /** Returns the paths in which {@code change} lands edits that its diff against one of {@code targetTips} did not show. */
+    List<String> listUnshownPaths(GitChange change, List<String> targetTips);
 
-    /** Like {@link #listUnshownPaths(ChangeId, List)}, for each tip that the mainline has had since {@code time}. */
-    List<String> listUnshownPaths(ChangeId id, Instant time);
+    /** Like {@link #listUnshownPaths(GitChange, List)}, for each tip that the mainline has had since {@code time}. */
+    List<String> listUnshownPaths(GitChange change, Instant time);
 
     /**
      * Returns whether {@code head} adds to the mainline, which is at {@code targetTip}, only the diff that the host has shown for
      * {@code approvedCommit} since {@code time}. Returns false if the remote no longer has that commit.
      */
     boolean hasSameDiff(String approvedCommit, Instant time, String head, String targetTip);
+
+    /** Returns whether the queue began to record its branch only after {@code time}, as after that branch was deleted and created again. */
+    boolean isRecordedOnlyAfter(Instant time);
 
     /** Returns whether change {@code id}, which is on the mainline, had landed at {@code time}. */
     boolean hasLandedBefore(ChangeId id, Instant time);
@@ -46,8 +50,8 @@ public interface PullRequestRepository {
     /** {@code hostTip} is a tip of the mainline that the host has shown. */
     LandingStatus readLandingStatus(String hostTip, Verdict.Landed landing);
 
-    /** Returns the paths that change {@code id} modifies. */
-    List<String> listOwnPaths(ChangeId id);
+    /** Returns the paths that {@code change} modifies. */
+    List<String> listOwnPaths(GitChange change);
 
     /** Returns the paths in the host's diff of {@code head} against {@code targetTip}. */
     List<String> listShownPaths(String head, String targetTip);

@@ -3,6 +3,7 @@ package io.mergeq.codehost.reconciler;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.FailureReason;
 import io.mergeq.core.model.Verdict;
+import io.mergeq.git.GitChange;
 import io.mergeq.git.PullRequestOrigin;
 import java.util.List;
 import java.util.Optional;
@@ -11,14 +12,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The change that one attempt to land a pull request created.
  *
- * @param commit the head commit that was submitted
+ * @param change its own diff
  * @param ownCommits its commits that were neither on the mainline nor in an earlier change
  * @param stackParent the change that it was built on top of, or null
  * @param verdict null while the change is pending
  */
 public record QueueEntry(
         ChangeId id,
-        String commit,
+        GitChange change,
         List<String> ownCommits,
         @Nullable ChangeId stackParent,
         PullRequestOrigin origin,
@@ -38,6 +39,11 @@ public record QueueEntry(
                 .map(ChangeId::new);
     }
 
+    /** Returns the head commit that was submitted. */
+    public String commit() {
+        return change.commit();
+    }
+
     /**
      * Returns whether it would land a commit besides its head. A host can lose both the push that put such a commit on a parent's
      * branch and the force-push that dropped it, so nothing proves that a diff against that branch showed the commit.
@@ -51,7 +57,7 @@ public record QueueEntry(
     }
 
     QueueEntry withVerdict(@Nullable Verdict newVerdict) {
-        return new QueueEntry(id, commit, ownCommits, stackParent, origin, newVerdict);
+        return new QueueEntry(id, change, ownCommits, stackParent, origin, newVerdict);
     }
 
     boolean isPending() {

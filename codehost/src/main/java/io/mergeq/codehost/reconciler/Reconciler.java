@@ -1,5 +1,7 @@
 package io.mergeq.codehost.reconciler;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.RateLimiter;
 import io.mergeq.codehost.CodeHost;
@@ -41,6 +43,7 @@ final class Reconciler {
 
     private static final String CONFIRMATION_ACTOR = "the code host";
     private static final int MAX_SEARCHED_VERDICT_COUNT = 1_000;
+    private static final int MAX_REFUSED_ENTRY_COUNT = 10_000;
     private static final String ROLLBACK_ACTOR = "a rollback of the git server";
 
     private final RepositoryQueues.Destination destination;
@@ -54,6 +57,10 @@ final class Reconciler {
     private final Admissions admissions;
     private final StackResolver stacks;
     private final MergeCompleter completer;
+
+    /** The latest analyzed change of each pull request that the rules have refused. It spares further analyses of the same diff. */
+    private final Cache<Long, QueueEntry> refusedEntriesByNumber =
+            CacheBuilder.newBuilder().maximumSize(MAX_REFUSED_ENTRY_COUNT).build();
 
     private boolean knowsLandedEntries;
 
@@ -258,10 +265,13 @@ final class Reconciler {
             });
             return Outcome.INCOMPLETE;
         }
-        // Only a submission lists the commits, so the first attempt at such a head is withdrawn at its next read.
-        boolean hasIntermediateCommits = previous != null
-                && previous.commit().equals(pullRequest.headCommit())
-                && previous.hasIntermediateCommits();
+        // Only an analysis lists the commits, so it must precede the acceptance too.
+        QueueEntry analyzed = Optional.ofNullable(refusedEntriesByNumber.getIfPresent(pullRequest.number()))
+                .filter(refused -> refused.id().equals(id))
+                .orElse(previous);
+        boolean hasIntermediateCommits = analyzed != null
+                && analyzed.commit().equals(pullRequest.headCommit())
+                && analyzed.hasIntermediateCommits();
         List<String> approvers = parent == null || hasIntermediateCommits
                 ? List.of()
                 : stacks.listVerifiedApprovers(pullRequest, parent);
@@ -272,7 +282,8 @@ final class Reconciler {
                 ? Optional.of(rules.describeWrongBase(pullRequest))
                 : rules.describeUnsupportedRules()
                         .or(() -> rules.findUnmetCondition(
-                                pullRequest, approvers, selectEqualAttempt(pullRequest, previous, baseChangeId)))
+                                pullRequest, approvers, selectEqualAttempt(pullRequest, analyzed, baseChangeId)))
+                        .or(() -> describeReplacedBase(pullRequest, labelEvent, approvers))
                         .or(() -> describeContainingEntry(pullRequest))
                         .or(() -> copyLfsObjects(pullRequest));
         if (unmetCondition.isPresent()) {
@@ -324,13 +335,34 @@ final class Reconciler {
                     pullRequest.headCommit(),
                     origin,
                     submitter,
-                    pullRequest.commitMessage().get());
+                    pullRequest.commitMessage().get(),
+                    entry -> checkAnalyzedEntry(pullRequest, entry));
         }
         if (answer instanceof Answer.Analyzing) {
             admissions.awaitAnalysis(pullRequest.number(), attempt);
             reporter.reportAnalysis(pullRequest, attempt.qualifiedAt());
         }
         return answer;
+    }
+
+    /** Applies all rules to the change that {@code pullRequest} would become, because a build can start as soon as it is accepted. */
+    private Optional<String> checkAnalyzedEntry(PullRequest pullRequest, QueueEntry entry) {
+        Optional<String> reason = rules.findWithdrawalReason(entry, pullRequest);
+        if (reason.isPresent()) {
+            refusedEntriesByNumber.put(pullRequest.number(), entry);
+        }
+        return reason;
+    }
+
+    /** A label asks for the diff against the base of its time. Leaving the branch of a parent adds only the parent's commits. */
+    private Optional<String> describeReplacedBase(
+            PullRequest pullRequest, PullRequest.LabelEvent labelEvent, List<String> stackedApprovers) {
+        return Optional.ofNullable(labelEvent.replacedBase())
+                .filter(base -> stackedApprovers.isEmpty()
+                        && !rules.approvals().hasApprovalAgainstBase(pullRequest)
+                        && !(rules.targetsMainline(pullRequest) && stacks.isBranchOfEntry(base)))
+                .map(base -> "it was labelled for the base " + base
+                        + ", which has since been replaced; add the label again");
     }
 
     private AnalysisPriority choosePriority(PullRequest pullRequest) {

@@ -99,6 +99,13 @@ final class StackResolver {
                         .findFirst();
     }
 
+    /** Returns whether {@code branch} is the head of a pending or landed change. */
+    boolean isBranchOfEntry(String branch) {
+        return streamEntries(branch)
+                .anyMatch(entry ->
+                        entry.isLanded() || branch.equals(entry.origin().headBranch()));
+    }
+
     /** Returns the users whose approvals of {@code pullRequest} omitted only commits that {@code parent} contains. */
     List<String> listVerifiedApprovers(PullRequest pullRequest, QueueEntry parent) {
         return rules.approvals().listStackedApprovals(pullRequest).stream()

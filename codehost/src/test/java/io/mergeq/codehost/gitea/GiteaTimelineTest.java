@@ -50,6 +50,8 @@ class GiteaTimelineTest {
         addEvent(type, user, "");
         assertThat(new GiteaTimeline(events).hasReplacedBase(1, "bot")).isEqualTo(expectedReplaced);
         assertThat(new GiteaTimeline(events).hasReplacedBase(3, "bot")).isFalse();
+        assertThat(new GiteaTimeline(events).findReplacedBase(1, "bot").isPresent())
+                .isEqualTo(expectedReplaced && !type.equals("reopen"));
     }
 
     @Test

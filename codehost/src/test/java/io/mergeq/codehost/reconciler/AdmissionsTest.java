@@ -68,7 +68,7 @@ class AdmissionsTest {
 
     @Test
     void pushReplacesTheAnalysis() {
-        pullRequest.headCommit = "second";
+        pullRequest.headCommit = InMemoryCodeHost.createCommitId();
 
         assertThat(reconcilePullRequest()).isEqualTo(Outcome.ANALYZING);
         assertThat(getFirstTicket().isCancelled()).isTrue();

@@ -46,9 +46,9 @@ class HostPollerTest {
 
     @Test
     void onlyAChangeThatWasNotReadCausesARead() throws InterruptedException {
-        host.statesByNumber.get(1L).headCommit = "reported by a webhook";
+        host.statesByNumber.get(1L).headCommit = InMemoryCodeHost.createCommitId();
         readPullRequest(1);
-        host.statesByNumber.get(2L).headCommit = "not reported";
+        host.statesByNumber.get(2L).headCommit = InMemoryCodeHost.createCommitId();
         assertThat(pollAndRead()).containsExactly(2L);
         assertThat(pollAndRead()).isEmpty();
     }
@@ -91,7 +91,7 @@ class HostPollerTest {
     @Test
     void newLabelPrecedesALandedPullRequestWhoseVersionHasChanged() throws InterruptedException {
         work.scheduleBulkNumber(1);
-        host.statesByNumber.get(1L).headCommit = "referenced by a landed commit";
+        host.statesByNumber.get(1L).headCommit = InMemoryCodeHost.createCommitId();
         host.statesByNumber.put(200L, new InMemoryCodeHost.State());
 
         assertThat(pollAndRead()).containsExactly(200L, 1L);

@@ -33,8 +33,9 @@ final class InMemoryCodeHost implements CodeHost {
     /** An open, approved and labelled pull request from the branch {@code branch-NUMBER}. */
     static final class State {
         boolean open = true;
-        String headCommit = UUID.randomUUID().toString();
+        String headCommit = createCommitId();
         List<BranchRules.Review> reviews;
+        int approvalCount = 1;
         PullRequest.HeadHistory history = new PullRequest.HeadHistory(0, 1, Long.MAX_VALUE);
         PullRequest.BaseBranch base = new PullRequest.BaseBranch("main", "tip", true);
         PullRequest.LabelEvent labelEvent = new PullRequest.LabelEvent("1", 100, "mei", true);
@@ -55,6 +56,10 @@ final class InMemoryCodeHost implements CodeHost {
         Runnable mergeListener = () -> {};
         CommitStatus status;
         final Map<String, String> commentsByKey = new HashMap<>();
+    }
+
+    static String createCommitId() {
+        return UUID.randomUUID().toString().replace("-", "").repeat(2).substring(0, 40);
     }
 
     private String mainlineBranch = "main";
@@ -165,13 +170,13 @@ final class InMemoryCodeHost implements CodeHost {
                         state.status)));
     }
 
-    /** If the test has set {@code reviews}, one approval is required. */
+    /** If the test has set {@code reviews}, {@code approvalCount} approvals are required. */
     private static PullRequest.Requirements createRequirements(State state) {
         return state.reviews == null
                 ? new PullRequest.Requirements(List.of(), reviews -> Optional.ofNullable(state.unmetRequirement))
                 : new PullRequest.Requirements(
                         state.reviews,
-                        reviews -> Optional.ofNullable(new BranchRules(1, List.of())
+                        reviews -> Optional.ofNullable(new BranchRules(state.approvalCount, List.of())
                                 .findUnmetRequirement(state.headCommit, false, reviews, List.of())),
                         false,
                         state.requiresCodeOwners

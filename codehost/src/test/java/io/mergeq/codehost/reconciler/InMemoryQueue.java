@@ -12,6 +12,7 @@ import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.FailedTest;
 import io.mergeq.core.model.Verdict;
+import io.mergeq.git.GitChange;
 import io.mergeq.git.PullRequestOrigin;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** A queue whose verdicts a test decides. */
 final class InMemoryQueue implements PullRequestQueue {
@@ -48,11 +50,15 @@ final class InMemoryQueue implements PullRequestQueue {
         return repository;
     }
 
+    static GitChange createChange(String commit) {
+        return new GitChange("branch", commit, List.of("0".repeat(40)));
+    }
+
     void resolveChange(ChangeId id, Verdict verdict) {
         entriesById.compute(
                 id,
                 (unused, entry) ->
-                        new QueueEntry(id, entry.commit(), entry.ownCommits(), null, entry.origin(), verdict));
+                        new QueueEntry(id, entry.change(), entry.ownCommits(), null, entry.origin(), verdict));
     }
 
     @Override
@@ -117,7 +123,12 @@ final class InMemoryQueue implements PullRequestQueue {
 
     @Override
     public Answer submitEntry(
-            Attempt attempt, String commit, PullRequestOrigin origin, String submitter, String message) {
+            Attempt attempt,
+            String commit,
+            PullRequestOrigin origin,
+            String submitter,
+            String message,
+            Function<QueueEntry, Optional<String>> check) {
         attempts.add(attempt);
         if (refusal != null) {
             return new Answer.Refused(refusal);
@@ -129,7 +140,12 @@ final class InMemoryQueue implements PullRequestQueue {
         ChangeId id = attempt.id();
         List<String> ownCommits = new ArrayList<>(intermediateCommits);
         ownCommits.add(commit);
-        entriesById.putIfAbsent(id, new QueueEntry(id, commit, ownCommits, null, origin, null));
+        QueueEntry entry = new QueueEntry(id, createChange(commit), ownCommits, null, origin, null);
+        Optional<String> reason = check.apply(entry);
+        if (reason.isPresent()) {
+            return new Answer.Refused(reason.get());
+        }
+        entriesById.putIfAbsent(id, entry);
         return new Answer.Accepted();
     }
 

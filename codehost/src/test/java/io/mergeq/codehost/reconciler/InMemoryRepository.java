@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.Verdict;
 import io.mergeq.git.CommitFiles;
+import io.mergeq.git.GitChange;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,23 +32,29 @@ final class InMemoryRepository implements PullRequestRepository {
     boolean copied;
     LandingStatus landingStatus = LandingStatus.CONFIRMED;
     boolean hasSameDiff;
+    Instant firstRecordTime = Instant.EPOCH;
     Instant landingTime = Instant.MAX;
 
     @Override
-    public List<String> listUnshownPaths(ChangeId id, List<String> targetTips) {
+    public List<String> listUnshownPaths(GitChange change, List<String> targetTips) {
         return targetTips.stream()
                 .flatMap(tip -> unshownPathsByTip.get(tip).stream())
                 .toList();
     }
 
     @Override
-    public List<String> listUnshownPaths(ChangeId id, Instant time) {
+    public List<String> listUnshownPaths(GitChange change, Instant time) {
         return time.isAfter(Instant.EPOCH) ? List.of() : unshownPathsByTip.get("main");
     }
 
     @Override
     public boolean hasSameDiff(String approvedCommit, Instant time, String head, String targetTip) {
         return hasSameDiff;
+    }
+
+    @Override
+    public boolean isRecordedOnlyAfter(Instant time) {
+        return firstRecordTime.isAfter(time);
     }
 
     @Override
@@ -76,7 +83,7 @@ final class InMemoryRepository implements PullRequestRepository {
     }
 
     @Override
-    public List<String> listOwnPaths(ChangeId id) {
+    public List<String> listOwnPaths(GitChange change) {
         return Stream.concat(modifiedPaths.stream(), unshownPathsByTip.values().stream())
                 .toList();
     }

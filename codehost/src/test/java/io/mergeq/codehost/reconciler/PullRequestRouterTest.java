@@ -149,7 +149,7 @@ class PullRequestRouterTest {
 
     @Test
     void earlierUseOfTheParentsBranchNameInAnotherQueueIsIgnored() {
-        addBackport().headCommit = "unrelated";
+        addBackport().headCommit = InMemoryCodeHost.createCommitId();
         landPullRequest(2, releaseQueue);
         InMemoryCodeHost.State child = addChild(3);
 
@@ -245,7 +245,15 @@ class PullRequestRouterTest {
 
         QueueEntry parent = mainQueue.entriesById.get(SECOND);
         ChangeId child = new ChangeId("pr-2-1");
-        mainQueue.entriesById.put(child, new QueueEntry(child, "child", List.of(), SECOND, parent.origin(), null));
+        mainQueue.entriesById.put(
+                child,
+                new QueueEntry(
+                        child,
+                        InMemoryQueue.createChange(InMemoryCodeHost.createCommitId()),
+                        List.of(),
+                        SECOND,
+                        parent.origin(),
+                        null));
         pullRequest.hasLowPriorityLabel = false;
         reconcilePullRequest(1);
         assertThat(mainQueue.entriesById.get(SECOND).isPending()).isTrue();

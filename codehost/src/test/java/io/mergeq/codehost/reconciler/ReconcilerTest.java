@@ -23,6 +23,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -110,7 +111,7 @@ class ReconcilerTest {
     @Test
     void pullRequestOfARestoredHostDoesNotGetTheVerdictOfALostOne() {
         queue.resolveChange(FIRST, LANDED);
-        pullRequest.headCommit = "unrelated";
+        pullRequest.headCommit = InMemoryCodeHost.createCommitId();
         pullRequest.labelEvent = new PullRequest.LabelEvent("1", 200, "mei", true);
 
         reconcileAfterFailover(1);
@@ -122,7 +123,7 @@ class ReconcilerTest {
     @Test
     void commitsPushedDuringTheLandingAreNotMarkedMerged() {
         queue.resolveChange(FIRST, LANDED);
-        pullRequest.headCommit = "second";
+        pullRequest.headCommit = InMemoryCodeHost.createCommitId();
         reconcileAfterFailover(1);
         assertThat(pullRequest.open).isTrue();
         assertThat(pullRequest.commentsByKey.values())
@@ -303,7 +304,7 @@ class ReconcilerTest {
         queue.repository.hasSameDiff = true;
         queue.repository.unshownPathsByTip.put("main", "users.py");
         reconcileAfterFailover(2);
-        assertChildIsWithdrawn();
+        assertThat(queue.entriesById).containsOnlyKeys(FIRST);
     }
 
     @Test
@@ -367,14 +368,41 @@ class ReconcilerTest {
     }
 
     @Test
-    void approvalOfADiffThatHidesEditsIsVoidAndCausesOneAttempt() {
+    void approvalOfADiffThatHidesEditsIsVoidAndCausesOneAnalysisButNoChange() {
         InMemoryCodeHost.State child = approveChild("main");
         queue.repository.unshownPathsByTip.put("main", "users.py");
-        reconcileAfterFailover(2);
-        assertChildIsWithdrawn();
-        reconcileAfterFailover(2);
-        assertThat(queue.entriesById).containsOnlyKeys(FIRST, CHILD);
+        queue.attempts.clear();
+        InMemoryQueues reconciler = new InMemoryQueues(host, queue);
+        for (int count = 0; count < 3; count++) {
+            reconciler.reconcilePullRequest(
+                    2, host.readPullRequests(List.of(2L)).get(2L));
+        }
+        assertThat(queue.attempts).hasSize(1);
+        assertThat(queue.entriesById).containsOnlyKeys(FIRST);
         assertThat(child.status.description()).endsWith("does not show the edits to users.py");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"release, , false", "release, release, false", "release, main, true", "branch-1, , true"})
+    void labelForAnotherBaseNeedsAnApprovalAgainstTheNewOne(
+            String formerBase, String approvedBase, boolean expectedQueued) {
+        InMemoryCodeHost.State moved = approveChild(Objects.requireNonNullElse(approvedBase, ""));
+        moved.approvalCount = 0;
+        moved.reviews = approvedBase == null ? List.of() : moved.reviews;
+        moved.labelEvent = new PullRequest.LabelEvent("1", 100, "mei", true, formerBase);
+        reconcileAfterFailover(2);
+        assertThat(queue.entriesById.containsKey(CHILD)).isEqualTo(expectedQueued);
+        assertThat(moved.status.description()).contains(expectedQueued ? "Queued" : "add the label again");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 1, true", "6, 0, true", "6, 1, false"})
+    void approvalBeforeAReopeningCountsOnlyIfTheBaseIsOnRecordSince(
+            long reopeningTime, long firstRecordTimeS, boolean expectedQueued) {
+        approveChild("main").history = new PullRequest.HeadHistory(reopeningTime, reopeningTime, Long.MAX_VALUE);
+        queue.repository.firstRecordTime = Instant.ofEpochSecond(firstRecordTimeS);
+        reconcileAfterFailover(2);
+        assertThat(queue.entriesById.containsKey(CHILD)).isEqualTo(expectedQueued);
     }
 
     @ParameterizedTest
@@ -492,16 +520,13 @@ class ReconcilerTest {
         queue.intermediateCommits.add("dropped");
         reconcileAfterFailover(2);
         queue.resolveChange(FIRST, LANDED);
-        assertChildIsWithdrawn();
-
-        InMemoryQueues reconciler = new InMemoryQueues(host, queue);
-        reconciler.reconcilePullRequest(2, host.readPullRequests(List.of(2L)).get(2L));
-        assertThat(queue.entriesById).containsOnlyKeys(FIRST, CHILD);
+        reconcileAfterFailover(2);
+        assertThat(queue.entriesById).containsOnlyKeys(FIRST);
         assertThat(child.status.description()).contains("may have omitted commits");
 
         child.reviews = List.of(new BranchRules.Review("ada", true, child.headCommit, "main", 6, Instant.EPOCH, false));
         reconcileAfterFailover(2);
-        assertThat(review.findBlockedChanges(List.of(new ChangeId("pr-2-2")))).isEmpty();
+        assertThat(review.findBlockedChanges(List.of(CHILD))).isEmpty();
     }
 
     @Test
@@ -756,8 +781,13 @@ class ReconcilerTest {
         Verdict verdict = new Verdict.Failed(FailureReason.EMPTY_DIFF, "empty diff", null, null, null);
         queue.entriesById.compute(
                 CHILD,
-                (id, entry) ->
-                        new QueueEntry(id, contained.headCommit, List.of(), stackParent, entry.origin(), verdict));
+                (id, entry) -> new QueueEntry(
+                        id,
+                        InMemoryQueue.createChange(contained.headCommit),
+                        List.of(),
+                        stackParent,
+                        entry.origin(),
+                        verdict));
         return contained;
     }
 

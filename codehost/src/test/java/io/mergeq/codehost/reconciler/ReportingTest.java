@@ -59,7 +59,7 @@ class ReportingTest {
     @Test
     void refreshDoesNotOverwriteTheStatusOfAWithdrawnCommit() {
         String firstCommit = pullRequest.headCommit;
-        pullRequest.headCommit = "second";
+        pullRequest.headCommit = InMemoryCodeHost.createCommitId();
         reconcilePullRequest(1);
         queue.progress = new Progress(Phase.BLOCKED, "No build can start.", "An operator should act.");
         reconciler.refreshStatuses();
@@ -183,7 +183,7 @@ class ReportingTest {
         UrgencyControl control = new UrgencyControl(true, "admin");
         queue.applyUrgencyControl(FIRST, control);
         reconcilePullRequest(1);
-        pullRequest.headCommit = "second";
+        pullRequest.headCommit = InMemoryCodeHost.createCommitId();
         reconcilePullRequest(1);
         reconcilePullRequest(1);
 

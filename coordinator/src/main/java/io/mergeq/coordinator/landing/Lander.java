@@ -28,6 +28,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,9 @@ public final class Lander {
 
     /** A refused push is followed by those of the hook check and of the fence. */
     private static final int PUSHES_PER_REFUSAL = 3;
+
+    /** A check is repeated if the preparation of its intent, which runs the target command, takes longer. */
+    private static final Duration MAX_CHECK_AGE = Duration.ofSeconds(1);
 
     private static final String PAUSE_REASON = "landing is paused";
 
@@ -294,11 +298,12 @@ public final class Lander {
     }
 
     private StepResult beginLanding(
-            LandingState state, String tip, @Nullable RemoteRefs listing, List<LandingUnit> units) throws GitException {
+            LandingState state, String tip, @Nullable RemoteRefs listing, List<LandingUnit> units) throws IOException {
         if (!tryReservePush()) {
             return StepResult.WAIT_FOR_EVENT;
         }
-        long commitTimeS = clock.instant().getEpochSecond();
+        Instant checkedAt = clock.instant();
+        long commitTimeS = checkedAt.getEpochSecond();
         List<LandingIntent.Member> members;
         try {
             members = selector.selectMembers(tip, units, commitTimeS);
@@ -314,9 +319,21 @@ public final class Lander {
                 // The next fetch may read another replica of the remote than the listing did.
                 return StepResult.WAIT_FOR_EVENT;
             }
+            if (Duration.between(checkedAt, clock.instant()).abs().compareTo(MAX_CHECK_AGE) > 0
+                    && hasBlockedMember(state, members)) {
+                return StepResult.CONTINUE;
+            }
             queue.executeCommand(new MainlineCommand.BeginLanding(checkedIntent));
         }
         return StepResult.CONTINUE;
+    }
+
+    private boolean hasBlockedMember(LandingState state, List<LandingIntent.Member> members) throws IOException {
+        Set<ChangeId> ids = members.stream().map(LandingIntent.Member::change).collect(Collectors.toSet());
+        return !check.findBlockedChanges(state.changes().stream()
+                        .filter(change -> ids.contains(change.spec().id()))
+                        .toList())
+                .isEmpty();
     }
 
     /** {@code isInconclusive} tells whether no probe reached the step that failed. */

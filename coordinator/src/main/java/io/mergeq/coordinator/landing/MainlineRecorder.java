@@ -187,7 +187,10 @@ public final class MainlineRecorder {
                 .createUpdate(repository.getCiChecks())
                 .filter(update -> CommandVersions.findRejection(update, state.rulesVersion()) == null)
                 .ifPresent(commands::add);
-        List<RequiredJob> jobs = repository.readJobs(tip);
+        List<RequiredJob> jobs = JobFile.addBuildCommand(
+                repository.readJobs(tip),
+                () -> queue.readState((view, submissions) ->
+                        Optional.ofNullable(view.getSettings().overrides().buildCommand())));
         if (!jobs.equals(state.jobs())) {
             MainlineCommand requirement = new MainlineCommand.RequireJobs(tip, jobs);
             if (CommandVersions.findRejection(requirement, state.rulesVersion()) != null) {

@@ -9,7 +9,6 @@ import io.mergeq.codehost.reconciler.PullRequestRepository;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.FinalChange;
-import io.mergeq.core.model.Submission;
 import io.mergeq.core.model.Verdict;
 import io.mergeq.core.state.RollbackState;
 import io.mergeq.git.ApprovedDiff;
@@ -20,7 +19,6 @@ import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitTask;
 import io.mergeq.git.Mirror;
-import io.mergeq.git.submission.AcceptedBranch;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -55,18 +53,18 @@ public final class MirroredPullRequestRepository implements PullRequestRepositor
     }
 
     @Override
-    public List<String> listUnshownPaths(ChangeId id, List<String> targetTips) {
-        return loadPaths(List.of(id, targetTips), () -> {
+    public List<String> listUnshownPaths(GitChange change, List<String> targetTips) {
+        return loadPaths(List.of(change, targetTips), () -> {
             mirror.fetchCommits(targetTips);
-            return diffs.listUnshownPaths(fetchChange(id), targetTips);
+            return diffs.listUnshownPaths(fetchChange(change), targetTips);
         });
     }
 
     @Override
-    public List<String> listUnshownPaths(ChangeId id, Instant time) {
-        return loadPaths(List.of(id, time), () -> {
+    public List<String> listUnshownPaths(GitChange change, Instant time) {
+        return loadPaths(List.of(change, time), () -> {
             String knownTip = fetchTipsSince(time);
-            return diffs.listUnshownPaths(fetchChange(id), time, knownTip, landed -> hasLandedBefore(landed, time));
+            return diffs.listUnshownPaths(fetchChange(change), time, knownTip, landed -> hasLandedBefore(landed, time));
         });
     }
 
@@ -99,6 +97,16 @@ public final class MirroredPullRequestRepository implements PullRequestRepositor
         return new RecordedTips(service.getHistory(), service.getQueueName())
                 .findTipAt(time)
                 .orElse(commit);
+    }
+
+    @Override
+    public boolean isRecordedOnlyAfter(Instant time) {
+        // Throws until the queue has a record.
+        fetchRecordedMainline();
+        return Caches.loadValue(
+                equalityByQuery,
+                List.of(time),
+                () -> new RecordedTips(service.getHistory(), service.getQueueName()).startsAfter(time));
     }
 
     /** An unknown change belongs to an earlier cluster. */
@@ -161,8 +169,8 @@ public final class MirroredPullRequestRepository implements PullRequestRepositor
     }
 
     @Override
-    public List<String> listOwnPaths(ChangeId id) {
-        return loadPaths(List.of(id), () -> diffs.listOwnPaths(fetchChange(id)));
+    public List<String> listOwnPaths(GitChange change) {
+        return loadPaths(List.of(change), () -> diffs.listOwnPaths(fetchChange(change)));
     }
 
     @Override
@@ -221,11 +229,7 @@ public final class MirroredPullRequestRepository implements PullRequestRepositor
         return runTask(() -> new BranchRemover(mirror).deleteBranch(branch, commit));
     }
 
-    private GitChange fetchChange(ChangeId id) throws GitException {
-        Submission submission = service.readSubmissions(view -> Optional.ofNullable(view.findSubmission(id)))
-                .join()
-                .orElseThrow();
-        GitChange change = AcceptedBranch.fromSubmission(submission).change();
+    private GitChange fetchChange(GitChange change) throws GitException {
         mirror.fetchCommits(List.of(change.commit()));
         return change;
     }

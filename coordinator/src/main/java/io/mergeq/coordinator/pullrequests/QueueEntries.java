@@ -51,12 +51,12 @@ public record QueueEntries(QueueService service) {
                         createEntry(change.toSubmission(), change.outcome().verdict()));
     }
 
-    private static Optional<QueueEntry> createEntry(Submission submission, @Nullable Verdict verdict) {
+    static Optional<QueueEntry> createEntry(Submission submission, @Nullable Verdict verdict) {
         AcceptedBranch branch = AcceptedBranch.fromSubmission(submission);
         return Optional.ofNullable(branch.analysis().pullRequest())
                 .map(origin -> new QueueEntry(
                         branch.getId(),
-                        branch.change().commit(),
+                        branch.change(),
                         branch.analysis().ownCommits(),
                         submission.spec().parent(),
                         origin,

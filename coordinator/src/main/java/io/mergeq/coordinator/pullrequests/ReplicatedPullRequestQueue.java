@@ -1,10 +1,12 @@
 package io.mergeq.coordinator.pullrequests;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ChangeExplanation;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.reconciler.PullRequestQueue;
 import io.mergeq.codehost.reconciler.PullRequestQueue.Phase;
 import io.mergeq.codehost.reconciler.PullRequestQueue.Progress;
@@ -45,6 +47,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Adapts a {@link QueueService} and branch submission to the reconciler's interface. */
@@ -180,8 +183,16 @@ record ReplicatedPullRequestQueue(
 
     @Override
     public Answer submitEntry(
-            Attempt attempt, String commit, PullRequestOrigin origin, String submitter, String message) {
+            Attempt attempt,
+            String commit,
+            PullRequestOrigin origin,
+            String submitter,
+            String message,
+            Function<QueueEntry, Optional<String>> check) {
         ChangeId id = attempt.id();
+        attempt.progress()
+                .setAdmissionCheck(
+                        submission -> QueueEntries.createEntry(submission, null).flatMap(check));
         try {
             pendingLimit.admitBranch(id);
             BranchRequest request = new BranchRequest(id, origin.getHeadRef(), submitter, /* administrator= */ true)
@@ -200,6 +211,7 @@ record ReplicatedPullRequestQueue(
             if (e.getCause() instanceof InvalidBranchException invalid) {
                 return new Answer.Refused(String.valueOf(invalid.getMessage()));
             }
+            Throwables.throwIfInstanceOf(Objects.requireNonNull(e.getCause()), CodeHostException.class);
             throw e;
         }
     }

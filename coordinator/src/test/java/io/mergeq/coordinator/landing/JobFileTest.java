@@ -11,6 +11,9 @@ import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.CiChecks;
 import io.mergeq.core.model.FailureReason;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.QueueOverrides;
+import io.mergeq.core.model.QueueSettings;
 import io.mergeq.core.model.RequiredJob;
 import io.mergeq.core.state.Run;
 import io.mergeq.git.Mirror;
@@ -77,6 +80,21 @@ class JobFileTest {
                         new RequiredJob("test", "make", List.of(), List.of()),
                         new RequiredJob("ci", "", List.of(), List.of("x"), List.of("windows")),
                         new RequiredJob("team-ci", "", List.of(), List.of(), List.of("linux")));
+    }
+
+    @Test
+    void requiresTheQueuesOwnBuildCommandBesideTheChecks() throws IOException {
+        queue.applyCommand(new Control.SetQueue(
+                QueueName.DEFAULT,
+                QueueSettings.INITIAL.withOverrides(new QueueOverrides(null, null, "make", null)),
+                "admin"));
+
+        startLeaderWithChecks(1, "linux");
+
+        assertThat(queue.getView().getLedger().getJobs().getRequiredJobs())
+                .containsExactly(
+                        new RequiredJob("ci", "", List.of(), List.of(), List.of("linux")),
+                        new RequiredJob("build-command", "make", List.of(), List.of()));
     }
 
     @ParameterizedTest

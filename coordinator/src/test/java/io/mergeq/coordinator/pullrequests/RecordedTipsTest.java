@@ -25,6 +25,8 @@ class RecordedTipsTest {
 
         assertThat(new RecordedTips(service.getHistory(), QueueName.DEFAULT).findTipAt(Instant.ofEpochMilli(timeMs)))
                 .isEqualTo(Optional.ofNullable(expectedTip));
+        assertThat(new RecordedTips(service.getHistory(), QueueName.DEFAULT).startsAfter(Instant.ofEpochMilli(timeMs)))
+                .isEqualTo(timeMs < 1_000);
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Reads the required jobs of commits. Not thread-safe. */
@@ -27,6 +28,7 @@ public final class JobFile {
     private static final int MAX_FILE_BYTES = 64 << 10;
     private static final int MAX_JOB_COUNT = 32;
     private static final String CI_JOB_NAME = "ci";
+    private static final String BUILD_JOB_NAME = "build-command";
 
     private final Git git;
     private final JobTargets targets;
@@ -96,13 +98,30 @@ public final class JobFile {
         if (checks.isEmpty()) {
             return declaredJobs;
         }
-        String name = Stream.iterate(CI_JOB_NAME, taken -> "team-" + taken)
-                .filter(candidate ->
-                        declaredJobs.stream().noneMatch(job -> job.name().equals(candidate)))
+        RequiredJob job = new RequiredJob(chooseName(CI_JOB_NAME, declaredJobs), "", List.of(), List.of(), checks);
+        return Stream.concat(declaredJobs.stream(), Stream.of(job)).toList();
+    }
+
+    /**
+     * Adds a job for the queue's own {@code buildCommand} if all {@code jobs} are checks of the team's CI, which do not replace it. Jobs
+     * that all have targets stay alone, because each of them is then required of a change that matches none.
+     */
+    public static List<RequiredJob> addBuildCommand(List<RequiredJob> jobs, Supplier<Optional<String>> buildCommand) {
+        if (!jobs.stream().allMatch(RequiredJob::runsOnTeamCi)
+                || jobs.stream().noneMatch(job -> job.targets().isEmpty())) {
+            return jobs;
+        }
+        Optional<RequiredJob> job = buildCommand
+                .get()
+                .map(command -> new RequiredJob(chooseName(BUILD_JOB_NAME, jobs), command, List.of(), List.of()));
+        return Stream.concat(jobs.stream(), job.stream()).toList();
+    }
+
+    private static String chooseName(String preferredName, List<RequiredJob> jobs) {
+        return Stream.iterate(preferredName, taken -> "team-" + taken)
+                .filter(candidate -> jobs.stream().noneMatch(job -> job.name().equals(candidate)))
                 .findFirst()
                 .orElseThrow();
-        return Stream.concat(declaredJobs.stream(), Stream.of(new RequiredJob(name, "", List.of(), List.of(), checks)))
-                .toList();
     }
 
     /** Returns the jobs in the file of {@code tip}, without comparing them with the target graph. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 
 /**
  * Adds analyzed branches to the queue, with optimistic concurrency control. The state machine refuses a branch after a
@@ -36,13 +37,26 @@ final class BranchCommitter {
 
     /** Returns empty if the branch must be analyzed again. */
     Optional<SubmissionResult> commitChange(
-            AnalyzedBranch analyzed, LandedChanges landed, long expiresAtMs, long admissionDelayMs) {
+            AnalyzedBranch analyzed,
+            LandedChanges landed,
+            long expiresAtMs,
+            long admissionDelayMs,
+            Function<Submission, Optional<String>> admissionCheck) {
+        boolean isChecked = false;
         try {
             for (int count = 0; count < MAX_COMMANDS_PER_ANALYSIS; count++) {
                 Optional<BranchSubmission> branch = pending.readQueue(
                         view -> createSubmission(view, analyzed, landed, expiresAtMs, admissionDelayMs));
                 if (branch.isEmpty()) {
                     break;
+                }
+                // A change that fails at its submission is never built. A retry changes only the targets.
+                if (!isChecked && branch.get().failure() == null) {
+                    Optional<String> refusal = admissionCheck.apply(branch.get().submission());
+                    if (refusal.isPresent()) {
+                        return refusal.map(RequestAnswers::rejectContent);
+                    }
+                    isChecked = true;
                 }
                 Optional<Rejection> rejection = queue.executeCommand(new Command.SubmitBranch(branch.get()));
                 if (rejection.isEmpty()) {

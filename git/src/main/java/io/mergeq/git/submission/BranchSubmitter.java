@@ -272,7 +272,8 @@ public final class BranchSubmitter {
                     "the remote has moved back, and branch " + request.ref()
                             + " is empty or conflicts on the tip that it has lost; submit it again once 'mergeq status' shows no rollback");
         }
-        return committer.commitChange(analyzed, landed, expiresAtMs, admissionDelayMs.getAsLong());
+        return committer.commitChange(
+                analyzed, landed, expiresAtMs, admissionDelayMs.getAsLong(), progress.getAdmissionCheck());
     }
 
     /** The queue has not followed the fetched mainline, so the remote has moved back or a replica that lags has answered. */

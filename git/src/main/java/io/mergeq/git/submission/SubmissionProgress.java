@@ -1,10 +1,12 @@
 package io.mergeq.git.submission;
 
 import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Submission;
 import io.mergeq.core.state.SubmissionLog;
 import io.mergeq.git.targets.AnalysisPriority;
 import io.mergeq.git.targets.AnalysisTicket;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ public final class SubmissionProgress {
     private final AnalysisTicket ticket = new AnalysisTicket(AnalysisPriority.NORMAL);
     private volatile @Nullable Checkpoint checkpoint;
     private volatile @Nullable String fetchedCommit;
+    private volatile Function<Submission, Optional<String>> admissionCheck = submission -> Optional.empty();
 
     /**
      * What an attempt had read when its fetch ended. Continuing from there has the result of a thread that was paused. A new fetch could
@@ -30,6 +33,15 @@ public final class SubmissionProgress {
     /** Returns the commit of the branch that the latest attempt has fetched. */
     public Optional<String> findFetchedCommit() {
         return Optional.ofNullable(fetchedCommit);
+    }
+
+    /** Sets a check of the analyzed change that precedes its acceptance. It may block, and returns the reason for a refusal. */
+    public void setAdmissionCheck(Function<Submission, Optional<String>> check) {
+        admissionCheck = check;
+    }
+
+    Function<Submission, Optional<String>> getAdmissionCheck() {
+        return admissionCheck;
     }
 
     void recordFetchedCommit(String commit) {
