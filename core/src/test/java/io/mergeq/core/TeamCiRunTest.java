@@ -57,6 +57,24 @@ class TeamCiRunTest {
     }
 
     @Test
+    void outageReleasesOnlyUnpushedRunsAndFundsNoneUntilItEnds() {
+        applyCommand(new Command.AdoptCiBranches(List.of()));
+        BuildId pushedRun = fundRun(BuildKind.SPECULATIVE);
+        applyCommand(recordBranch(pushedRun, 1));
+        fundRun(BuildKind.HEDGE);
+
+        applyCommand(new Command.SetCiOutage(true));
+
+        assertThat(getLedger().getRuns()).map(run -> run.getId()).containsExactly(pushedRun);
+        assertThat(findRejection(new Command.FundBuild(CHANGE, BuildKind.HEDGE, List.of()))).isNotNull();
+        assertThat(findRejection(new AttributionCommand.FundCheck(
+                        AttributionCheck.Purpose.CI_TEST, List.of("*"), ChangeId.MAINLINE, SessionId.NONE, "ci")))
+                .isNotNull();
+        applyCommand(new Command.SetCiOutage(false));
+        assertThat(getLedger().getRuns()).hasSize(2);
+    }
+
+    @Test
     void cancelledRunKeepsItsSlotUntilTheCiConfirmsItsEnd() {
         BuildId run = fundRun(BuildKind.SPECULATIVE);
         fundRun(BuildKind.HEDGE);

@@ -66,6 +66,9 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
     }
 
     @Override
+    public void visit(MainlineEvent.CiOutageChanged event) {}
+
+    @Override
     public void visit(MainlineEvent.BuildsInvalidated event) {
         observer.observeUpdate(event.change());
     }

@@ -327,6 +327,9 @@ public sealed interface LogEvent {
     @JsonTypeName("landing_abandoned")
     record LandingAbandoned(String intent, String reason) implements LogEvent {}
 
+    @JsonTypeName("ci_outage_changed")
+    record CiOutageChanged(boolean hasOutage) implements LogEvent {}
+
     @JsonTypeName("builds_invalidated")
     record BuildsInvalidated(String change) implements LogEvent, ChangeEvent {
         public BuildsInvalidated {

@@ -67,6 +67,11 @@ final class MainlineEventMapper implements MainlineEventVisitor {
     }
 
     @Override
+    public void visit(MainlineEvent.CiOutageChanged changed) {
+        result = new LogEvent.CiOutageChanged(changed.hasOutage());
+    }
+
+    @Override
     public void visit(MainlineEvent.BuildsInvalidated invalidated) {
         result = new LogEvent.BuildsInvalidated(invalidated.change().value());
     }

@@ -92,6 +92,7 @@ class LogEntryTest {
             new MainlineEvent.LandingBegun(new LandingIntent("i", "c0", "", 0, MEMBERS)),
             new MainlineEvent.LandingAbandoned("i", "reason"),
             new MainlineEvent.BuildsInvalidated(CHANGE.id()),
+            new MainlineEvent.CiOutageChanged(true),
             new MainlineEvent.ChangeSeparated(CHANGE.id(), "it does not merge"),
             new MainlineEvent.ChangeHeld(CHANGE.id(), HoldReason.MAINLINE_BROKEN),
             new MainlineEvent.ChangeReleased(CHANGE.id(), 2, List.of("t")),

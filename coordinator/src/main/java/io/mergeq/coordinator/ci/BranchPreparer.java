@@ -23,9 +23,11 @@ final class BranchPreparer {
 
     private final CiQueue queue;
     private final BranchRemote remote;
+    private final PushMonitor outages;
     private final Map<BuildId, Entry> entries = new HashMap<>();
 
-    BranchPreparer(CiQueue queue, BranchRemote remote) {
+    BranchPreparer(CiQueue queue, BranchRemote remote, PushMonitor outages) {
+        this.outages = outages;
         this.queue = queue;
         this.remote = remote;
     }
@@ -50,7 +52,9 @@ final class BranchPreparer {
                 .map(run -> run.spec().id())
                 .filter(id -> !entries.containsKey(id))
                 .toList())) {
+            outages.recordAttempt();
             BranchRemote.Preparation preparation = remote.prepareBranch(request);
+            outages.recordProgress();
             boolean isLost = preparation instanceof BranchRemote.Refused refused
                     && !refused.report().result().isConclusive();
             entries.put(request.id(), new Entry(preparation, isLost ? nowMs + LOSS_DELAY_MS : nowMs));

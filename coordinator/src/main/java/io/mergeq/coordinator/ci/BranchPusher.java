@@ -40,6 +40,7 @@ final class BranchPusher implements CiStep {
     private final CiQueue queue;
     private final BranchRemote remote;
     private final WriteGate gate;
+    private final PushMonitor outages;
     private final PushLimit limit;
     private final int maxBranchCount;
     private final IntSupplier maxRunCount;
@@ -69,6 +70,7 @@ final class BranchPusher implements CiStep {
             CiQueue queue,
             BranchRemote remote,
             WriteGate gate,
+            PushMonitor outages,
             PushLimit limit,
             int maxBranchCount,
             IntSupplier maxRunCount,
@@ -76,6 +78,7 @@ final class BranchPusher implements CiStep {
         this.queue = queue;
         this.remote = remote;
         this.gate = gate;
+        this.outages = outages;
         this.limit = limit;
         this.maxBranchCount = maxBranchCount;
         this.maxRunCount = maxRunCount;
@@ -83,7 +86,7 @@ final class BranchPusher implements CiStep {
         this.clockMs = clockMs;
         this.startedAtMs = clockMs.getAsLong();
         this.inventory = new BranchInventory(queue, remote);
-        this.preparer = new BranchPreparer(queue, remote);
+        this.preparer = new BranchPreparer(queue, remote, outages);
     }
 
     /** Sets what to call after branches have been recorded, which causes no event of the queue. */
@@ -114,11 +117,20 @@ final class BranchPusher implements CiStep {
             return pushes.getRetryAtMs() - nowMs;
         }
         CiQueueState state = CiQueueState.readState(queue);
+        boolean needsRemote = !state.runs().isEmpty() || state.hasChanges();
+        if (!needsRemote) {
+            outages.recordProgress();
+        }
         if (!state.usesTeamCi() && state.ledger().adoption() != CiLedger.Adoption.DONE) {
             return IDLE;
         } else if (!gate.isOpen()) {
-
+            if (needsRemote) {
+                outages.recordAttempt();
+            }
             return GATE_POLL_INTERVAL_MS;
+        } else if (outages.isBlocked()) {
+            // During an outage no run waits, so only a claim shows whether the remote accepts pushes again.
+            fence = null;
         }
         try {
             return fence == null ? claimIfNeeded(state, nowMs) : updateBranches(state, fence, nowMs);
@@ -131,9 +143,11 @@ final class BranchPusher implements CiStep {
     /** A leader without runs pushes nothing unless its predecessor has left a branch. */
     private long claimIfNeeded(CiQueueState state, long nowMs) throws GitException {
         boolean isAdopted = state.ledger().adoption() == CiLedger.Adoption.DONE;
-        if (isAdopted && state.runs().isEmpty()) {
+        if (isAdopted && state.runs().isEmpty() && !outages.isBlocked()) {
             if (!inventory.isListed()) {
+                outages.recordAttempt();
                 inventory.listBranches(state);
+                outages.recordProgress();
             }
             if (inventory.listEndedBranches(state).isEmpty()) {
                 pushes.recordSuccess();
@@ -150,6 +164,7 @@ final class BranchPusher implements CiStep {
         } else if (!limit.tryAcquire(nowMs)) {
             return limit.getDelayMs(nowMs);
         }
+        outages.recordAttempt();
         BuildFence claim = remote.claimFence(state.epoch(), state.ledger())
                 .orElseThrow(
                         () -> new GitException(
@@ -157,6 +172,7 @@ final class BranchPusher implements CiStep {
         // A former leader may have recorded and pushed branches until the claim.
         CiQueueState claimedState = CiQueueState.readState(queue);
         List<CiBranch> branches = inventory.listBranches(claimedState);
+        outages.recordProgress();
         if (claimedState.epoch() == state.epoch()
                 && (claimedState.ledger().adoption() == CiLedger.Adoption.DONE
                         || queue.executeCommands(List.of(new Command.AdoptCiBranches(branches))))) {
@@ -263,6 +279,7 @@ final class BranchPusher implements CiStep {
         fence = null;
         refusal = null;
         hadDeletions = !deletedIds.isEmpty();
+        outages.recordAttempt();
         try {
             fence = remote.updateBranches(claim, commits, deletedIds);
         } catch (GitException e) {
@@ -276,6 +293,7 @@ final class BranchPusher implements CiStep {
             }
             return;
         }
+        outages.recordProgress();
         inventory.recordPush(commits, deletedIds);
         if (!branches.isEmpty()) {
             pushes.recordSuccess();

@@ -7,7 +7,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
- * The driver of one queue's runs for one term of its leader. Its three state machines wait for different systems, so each has its own
+ * The driver of one queue's runs for one term of its leader. Its state machines wait for different systems, so each has its own
  * {@link StepScheduler}: a slow push delays no result, and a CI that is down delays no push.
  */
 final class CiDriver {
@@ -21,6 +21,8 @@ final class CiDriver {
     private final BranchPusher pusher;
     private final RunObserver observer;
     private final RunCanceller canceller;
+    private final PushMonitor outages;
+    private final StepScheduler outageSteps;
     private final StepScheduler pushSteps;
     private final StepScheduler observeSteps;
     private final LongSupplier clockMs;
@@ -36,10 +38,12 @@ final class CiDriver {
             Function<CiStep, StepScheduler> schedulerFactory) {
         this.clockMs = clockMs;
         this.tracker = new RunTracker(client, settings);
+        this.outages = new PushMonitor(queue, limit.getIntervalMs(), clockMs);
         this.pusher = new BranchPusher(
                 queue,
                 remote,
                 gate,
+                outages,
                 limit,
                 settings.maxBranchesPerPush(),
                 () -> client.host().getMaxRunsPerPush(client.reporter()),
@@ -48,6 +52,8 @@ final class CiDriver {
         this.canceller = new RunCanceller(client.canceller(), gate, tracker, settings, clockMs);
         this.pushSteps = schedulerFactory.apply(pusher);
         this.observeSteps = schedulerFactory.apply(observer);
+        this.outageSteps = schedulerFactory.apply(outages);
+        outages.setChangeListener(outageSteps::requestStep);
         pusher.setRecordListener(observeSteps::requestStep);
         observer.setCancellationListener(schedulerFactory.apply(canceller)::requestStep);
         canceller.setProgressListener(observeSteps::requestStep);
@@ -56,6 +62,7 @@ final class CiDriver {
     /** Must be called at the start of the term, and after each event of the queue. */
     void observeQueue() {
         pushSteps.requestStep();
+        outageSteps.requestStep();
         observeSteps.requestStep();
     }
 
@@ -71,6 +78,9 @@ final class CiDriver {
     }
 
     Optional<String> findProblem() {
-        return pusher.findProblem().or(observer::findProblem).or(canceller::findProblem);
+        return pusher.findProblem()
+                .or(outages::findProblem)
+                .or(observer::findProblem)
+                .or(canceller::findProblem);
     }
 }

@@ -13,11 +13,18 @@ import java.util.stream.Stream;
  * @param runs the runs on the team's CI that hold slots, in order of their start
  */
 record CiQueueState(
-        long timeMs, long epoch, boolean usesTeamCi, boolean hasChanges, CiLedger ledger, List<RunRecord> runs) {
+        long timeMs,
+        long epoch,
+        int rulesVersion,
+        boolean usesTeamCi,
+        boolean hasChanges,
+        CiLedger ledger,
+        List<RunRecord> runs) {
     static CiQueueState readState(CiQueue queue) {
         return queue.readState((view, inputs) -> new CiQueueState(
                 view.getTimeMs(),
                 view.getCluster().getEpoch(),
+                view.getRulesVersion(),
                 view.getLedger().getJobs().usesTeamCi(),
                 view.countPendingAndHeldChanges() > 0,
                 view.getLedger().getCi(),

@@ -2,6 +2,7 @@ package io.mergeq.coordinator.health;
 
 import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.RequiredJob;
 import io.mergeq.core.state.JobLedger;
 import io.mergeq.core.state.QueueView;
 import java.util.List;
@@ -27,10 +28,16 @@ public final class JobWorkerCheck {
                 .anyMatch(session -> session.labels().isEmpty());
         return jobs.selectJobs(targets).stream()
                 .filter(job -> !jobs.hasWorker(job))
-                .map(job -> "job " + job.name() + " has no worker "
-                        + (job.labels().isEmpty()
-                                ? (hasOutdatedWorker ? "of release 0.4 or later" : "that accepts builds")
-                                : "with the labels " + String.join(",", job.labels())))
+                .map(job -> "job " + job.name() + describeCause(job, hasOutdatedWorker))
                 .reduce((first, second) -> first + "; " + second);
+    }
+
+    private static String describeCause(RequiredJob job, boolean hasOutdatedWorker) {
+        if (job.runsOnTeamCi()) {
+            return " cannot start, because the leader cannot push branches for the team's CI";
+        } else if (job.labels().isEmpty()) {
+            return " has no worker " + (hasOutdatedWorker ? "of release 0.4 or later" : "that accepts builds");
+        }
+        return " has no worker with the labels " + String.join(",", job.labels());
     }
 }

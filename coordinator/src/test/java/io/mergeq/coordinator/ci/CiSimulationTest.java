@@ -116,7 +116,7 @@ class CiSimulationTest {
         Optional<BuildFence> restored = Optional.of(new BuildFence(owner, 1, 2, "commit"));
 
         assertThat(BuildFence.createClaim(
-                        restored, "commit", owner, 2, new CiLedger(CiLedger.Adoption.DONE, 7, 6, CiChecks.NONE)))
+                        restored, "commit", owner, 2, new CiLedger(CiLedger.Adoption.DONE, 7, 6, CiChecks.NONE, false)))
                 .map(BuildFence::pushNumber)
                 .hasValue(6L);
     }
@@ -300,10 +300,36 @@ class CiSimulationTest {
 
         simulation.runFor(Duration.ofMinutes(5));
 
-        assertThat(simulation.cluster.getView().getLedger().getRuns()).isNotEmpty();
+        assertThat(simulation.cluster.getView().getLedger().getCi().hasOutage()).isTrue();
+        assertThat(simulation.cluster.getView().getLedger().getRuns()).isEmpty();
         assertThat(simulation.environment.requestCount).isZero();
         simulation.isGateOpen = true;
         simulation.checkVerdicts();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runsThatCannotBePushedHoldNoSlots(boolean replacesLeader) {
+        CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.CONFIRMING, Duration.ZERO);
+        simulation.submitChange(new ChangeId("landed"), false);
+        simulation.checkVerdicts();
+        simulation.checkCleanup();
+        simulation.environment.hostDownUntilMs =
+                simulation.environment.getNowMs() + Duration.ofMinutes(10).toMillis();
+        submitChanges(simulation, 1);
+        simulation.runFor(Duration.ofMinutes(1));
+        if (replacesLeader) {
+            simulation.startTerm();
+        }
+
+        simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(simulation.cluster.getView().getLedger().getRuns())
+                .allMatch(run -> run.getRecord().ciBranch() != null);
+        assertThat(simulation.cluster.getView().getLedger().getCi().hasOutage()).isTrue();
+        assertThat(simulation.findProblem().orElseThrow()).contains("no run can start");
+        simulation.checkVerdicts();
+        simulation.checkCleanup();
     }
 
     private static void submitChanges(CiSimulation simulation, int defectCount) {

@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.ci;
 
+import io.mergeq.core.model.RulesVersion;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.codehost.ci.BuildbotCanceller;
@@ -38,6 +40,7 @@ class RunTrackerTest {
                 new CiQueueState(
                         0,
                         0,
+                        RulesVersion.LATEST,
                         true,
                         true,
                         CiLedger.INITIAL,

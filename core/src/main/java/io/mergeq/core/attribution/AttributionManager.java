@@ -273,6 +273,7 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
         if (id.equals(SessionId.NONE)
                 && requiredJob != null
                 && requiredJob.runsOnTeamCi()
+                && ledger.findCiSession() != null
                 && ledger.countUnusedBudget() > 0) {
             return WorkerSession.TEAM_CI;
         }

@@ -341,6 +341,17 @@ public sealed interface Command {
         }
     }
 
+    /**
+     * Records whether the leader is unable to push the branches of runs. During such an outage the team's CI gets no run of this queue, and
+     * the jobs of the runs that have no branch wait again, so that other queues can use their slots.
+     */
+    record SetCiOutage(boolean hasOutage) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
     /** Records that the push with {@code pushNumber} has taken effect. Its runs then keep their slots even if the remote loses that push. */
     record ConfirmCiPush(long pushNumber) implements Command {
         @Override

@@ -48,6 +48,8 @@ public interface CommandVisitor<X extends Exception> {
 
     void visit(Command.ConfirmCiPush command) throws X;
 
+    void visit(Command.SetCiOutage command) throws X;
+
     void visit(Command.AdoptCiBranches command) throws X;
 
     void visit(Command.RecordCiStart command) throws X;

@@ -69,6 +69,14 @@ public sealed interface MainlineEvent extends QueueEvent.RepositoryEvent {
         }
     }
 
+    /** The leader has become unable to push the branches of runs on the team's CI, or able again. */
+    record CiOutageChanged(boolean hasOutage) implements MainlineEvent {
+        @Override
+        public void accept(MainlineEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
+
     /** The change lands only from a build of its own, and its groups are refuted. */
     record ChangeSeparated(ChangeId change, String reason) implements MainlineEvent {
         @Override

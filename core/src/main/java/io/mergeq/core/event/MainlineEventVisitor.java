@@ -16,6 +16,8 @@ public interface MainlineEventVisitor {
 
     void visit(MainlineEvent.BuildsInvalidated event);
 
+    void visit(MainlineEvent.CiOutageChanged event);
+
     void visit(MainlineEvent.ChangeSeparated event);
 
     void visit(MainlineEvent.ChangeHeld event);

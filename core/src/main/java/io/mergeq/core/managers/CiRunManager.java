@@ -5,6 +5,7 @@ import static io.mergeq.core.command.Rejection.Reason.UNKNOWN_BUILD;
 
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.CommandRejectedException;
+import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.BuildKind;
@@ -96,16 +97,34 @@ final class CiRunManager {
         for (Run run : absentRuns) {
             // A run that is still to be pushed must wait if the adopted ones take its slot.
             if (run.getRecord().ciBranch() != null || !unknownBranches.isEmpty()) {
-                queue.builds.repeatRun(run);
-                queue.finishRun(
-                        run,
-                        BuildReport.of(BuildResult.CANCELLED),
-                        /* mayBeCausedByBuild= */ false,
-                        /* isWorkerError= */ false);
+                releaseRun(run);
             }
         }
         unknownBranches.values().forEach(this::chargeBranch);
         ledger.setCi(ledger.getCi().withAdoption(CiLedger.Adoption.DONE));
+    }
+
+    void setOutage(boolean hasOutage) {
+        if (hasOutage == ledger.getCi().hasOutage()) {
+            return;
+        }
+        ledger.setCi(ledger.getCi().withOutage(hasOutage));
+        state.events.add(new MainlineEvent.CiOutageChanged(hasOutage));
+        for (Run run : ledger.listCiRuns()) {
+            if (hasOutage && run.getRecord().ciBranch() == null) {
+                releaseRun(run);
+            }
+        }
+    }
+
+    /** Releases the slot of {@code run}. If its build is running, the job waits for another run. */
+    private void releaseRun(Run run) {
+        queue.builds.repeatRun(run);
+        queue.finishRun(
+                run,
+                BuildReport.of(BuildResult.CANCELLED),
+                /* mayBeCausedByBuild= */ false,
+                /* isWorkerError= */ false);
     }
 
     void recordStart(Command.RecordCiStart command) throws CommandRejectedException {

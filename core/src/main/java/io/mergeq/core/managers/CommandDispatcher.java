@@ -60,6 +60,11 @@ public final class CommandDispatcher implements CommandVisitor<CommandRejectedEx
     }
 
     @Override
+    public void visit(Command.SetCiOutage command) {
+        new CiRunManager(queue).setOutage(command.hasOutage());
+    }
+
+    @Override
     public void visit(Command.AdoptCiBranches command) throws CommandRejectedException {
         new CiRunManager(queue).adoptBranches(command);
     }

@@ -6,9 +6,11 @@ package io.mergeq.core.model;
  * @param pushCount the {@link CiBranch#pushNumber} of the latest recorded branches
  * @param confirmedPushNumber the number of the latest push that is known to have taken effect
  * @param checks the configured checks that a leader last recorded
+ * @param hasOutage whether no branch can be pushed, so that no run is funded
  */
-public record CiLedger(Adoption adoption, long pushCount, long confirmedPushNumber, CiChecks checks) {
-    public static final CiLedger INITIAL = new CiLedger(Adoption.PENDING, 0, 0, CiChecks.NONE);
+public record CiLedger(
+        Adoption adoption, long pushCount, long confirmedPushNumber, CiChecks checks, boolean hasOutage) {
+    public static final CiLedger INITIAL = new CiLedger(Adoption.PENDING, 0, 0, CiChecks.NONE, false);
 
     /** Whether the branches that existed before this epoch have been charged. No branch is recorded until then. */
     public enum Adoption {
@@ -20,14 +22,18 @@ public record CiLedger(Adoption adoption, long pushCount, long confirmedPushNumb
     }
 
     public CiLedger withAdoption(Adoption newAdoption) {
-        return new CiLedger(newAdoption, pushCount, confirmedPushNumber, checks);
+        return new CiLedger(newAdoption, pushCount, confirmedPushNumber, checks, hasOutage);
     }
 
     public CiLedger withChecks(CiChecks newChecks) {
-        return new CiLedger(adoption, pushCount, confirmedPushNumber, newChecks);
+        return new CiLedger(adoption, pushCount, confirmedPushNumber, newChecks, hasOutage);
     }
 
     public CiLedger withPushes(long newPushCount, long newConfirmedPushNumber) {
-        return new CiLedger(adoption, newPushCount, newConfirmedPushNumber, checks);
+        return new CiLedger(adoption, newPushCount, newConfirmedPushNumber, checks, hasOutage);
+    }
+
+    public CiLedger withOutage(boolean newHasOutage) {
+        return new CiLedger(adoption, pushCount, confirmedPushNumber, checks, newHasOutage);
     }
 }

@@ -116,7 +116,7 @@ public final class JobLedger {
 
     private @Nullable WorkerSession findSession(RequiredJob job, Set<String> excludedWorkers) {
         if (job.runsOnTeamCi()) {
-            return WorkerSession.TEAM_CI;
+            return ledger.findCiSession();
         }
         return ledger.getCluster()
                 .findAvailableSession(

@@ -183,8 +183,13 @@ public final class SlotLedger {
     /** Returns the sessions that {@linkplain #acceptsJob accept} {@code job}. The team's CI counts as the only worker of its jobs. */
     public Stream<WorkerSession> streamJobSessions(@Nullable String job) {
         return jobs.runsOnTeamCi(job)
-                ? Stream.of(WorkerSession.TEAM_CI)
+                ? Stream.ofNullable(findCiSession())
                 : cluster.streamSessions().filter(session -> acceptsJob(session, job));
+    }
+
+    /** Returns the session of runs on the team's CI, or null while no branch can be pushed. */
+    public @Nullable WorkerSession findCiSession() {
+        return getCi().hasOutage() ? null : WorkerSession.TEAM_CI;
     }
 
     /** Returns whether a worker or the team's CI gets new builds when a slot is free. */
@@ -223,7 +228,7 @@ public final class SlotLedger {
     public @Nullable WorkerSession findPreferredSession(
             @Nullable String job, List<Predicate<String>> preferredWorkers, Predicate<WorkerSession> filter) {
         if (jobs.runsOnTeamCi(job)) {
-            return WorkerSession.TEAM_CI;
+            return findCiSession();
         }
         Predicate<String> workerNames = preferredWorkers.stream()
                 .filter(names -> hasActiveWorker(job, names))

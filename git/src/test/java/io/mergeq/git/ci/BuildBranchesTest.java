@@ -121,7 +121,7 @@ class BuildBranchesTest {
     @Test
     void claimTellsWhichRecordedPushesTookEffect() throws IOException {
         branches.updateBranches(claimFence(branches, 1).withPushNumber(4), writeCommits(1, 1), Set.of(), TIME_S);
-        CiLedger recorded = new CiLedger(CiLedger.Adoption.DONE, 5, 3, CiChecks.NONE);
+        CiLedger recorded = new CiLedger(CiLedger.Adoption.DONE, 5, 3, CiChecks.NONE, false);
 
         assertThat(openOtherLeader().claimFence(OWNER, 2, recorded, TIME_S).map(BuildFence::pushNumber))
                 .contains(4L);

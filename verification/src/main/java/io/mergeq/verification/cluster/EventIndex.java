@@ -157,6 +157,7 @@ public final class EventIndex {
                         LogEvent.JobsRequired.class,
                         LogEvent.TargetFailed.class,
                         LogEvent.RunAdopted.class,
+                        LogEvent.CiOutageChanged.class,
                         LogEvent.MainlineUpdated.class,
                         LogEvent.LandingBegun.class,
                         LogEvent.LandingAbandoned.class);

@@ -132,6 +132,7 @@ final class QueueChecker {
                         LogEvent.SessionClosed.class,
                         LogEvent.ChangeSeparated.class,
                         LogEvent.LandingBegun.class,
+                        LogEvent.CiOutageChanged.class,
                         LogEvent.LandingAbandoned.class);
     }
 
