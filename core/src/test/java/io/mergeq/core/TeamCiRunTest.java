@@ -66,7 +66,8 @@ class TeamCiRunTest {
         applyCommand(new Command.SetCiOutage(true));
 
         assertThat(getLedger().getRuns()).map(run -> run.getId()).containsExactly(pushedRun);
-        assertThat(findRejection(new Command.FundBuild(CHANGE, BuildKind.HEDGE, List.of()))).isNotNull();
+        assertThat(findRejection(new Command.FundBuild(CHANGE, BuildKind.HEDGE, List.of())))
+                .isNotNull();
         assertThat(findRejection(new AttributionCommand.FundCheck(
                         AttributionCheck.Purpose.CI_TEST, List.of("*"), ChangeId.MAINLINE, SessionId.NONE, "ci")))
                 .isNotNull();

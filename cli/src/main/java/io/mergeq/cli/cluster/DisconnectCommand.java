@@ -8,7 +8,9 @@ import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.codehost.CodeHostException;
+import io.mergeq.codehost.CodeHosts;
 import io.mergeq.codehost.JsonClient;
+import io.mergeq.codehost.PendingStatuses;
 import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CoordinatorConfig;
@@ -93,6 +95,11 @@ public final class DisconnectCommand implements Callable<Integer> {
                     ? ""
                     : selected.furtherUrl().isEmpty() ? removeConnection(selected) : removeRepository(selected);
             List<SetupRequirement.Result> results = new ArrayList<>();
+            repositories.stream()
+                    .filter(repository -> repository.codeHost().isPresent() && !repository.isShadow())
+                    .findFirst()
+                    .flatMap(DisconnectCommand::endPendingStatuses)
+                    .ifPresent(results::add);
             List<SetupRecord.Entry> remaining = new ArrayList<>();
             for (SetupRecord.Entry entry : Lists.reverse(entries)) {
                 SetupRequirement.Result result =
@@ -122,6 +129,20 @@ public final class DisconnectCommand implements Callable<Integer> {
                                             ? CI_REMAINDER
                                             : ""))
                     .printReport(output);
+        }
+    }
+
+    /** Replaces the statuses that nobody will update. Returns a result only if that fails. */
+    private static Optional<SetupRequirement.Result> endPendingStatuses(RepositoryConfig repository) {
+        try {
+            PendingStatuses.cancelAll(
+                    CodeHosts.createClient(repository.codeHost().orElseThrow(), repository.landing()));
+            return Optional.empty();
+        } catch (CodeHostException e) {
+            return Optional.of(new SetupRequirement.Result(
+                    "the authors of the labelled pull requests know that mergeq will not land them",
+                    SetupRequirement.State.MISSING,
+                    e.getMessage()));
         }
     }
 

@@ -1,5 +1,8 @@
 package io.mergeq.codehost.ci;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -74,38 +77,36 @@ public final class BuildbotCanceller implements CiCanceller {
                 listResources(api, "buildsets", "submitted_at__ge=" + oldestTime.getEpochSecond()).stream()
                         .flatMap(buildset -> buildset.path("sourcestamps").findValuesAsText("revision").stream())
                         .collect(Collectors.toSet());
-        // Read second, so that a known commit without an open buildset has ended.
-        SetMultimap<String, Long> openIdsByBranch = HashMultimap.create();
-        for (JsonNode buildset : listResources(api, "buildsets", "complete=false")) {
-            for (String branch : Json.requireValue(buildset, "/sourcestamps").findValuesAsText("branch")) {
-                openIdsByBranch.put(
-                        branch.replaceFirst("^refs/heads/", ""),
-                        Json.requireValue(buildset, "/bsid").asLong());
-            }
-        }
-        Supplier<List<JsonNode>> openRequests =
-                Suppliers.memoize(() -> listResources(api, "buildrequests", "complete=false"));
+        // Read second, so that a known commit without an open request has ended.
+        ListMultimap<String, Long> requestIdsByBranch = listOpenRequests(api);
         return CiCanceller.cancelEachRun(runs, run -> {
-            if (openIdsByBranch.containsKey(run.branch())) {
-                if (cancels) {
-                    cancelRequests(api, openRequests.get(), openIdsByBranch.get(run.branch()));
-                }
-                return Progress.STOPPING;
+            if (!requestIdsByBranch.containsKey(run.branch())) {
+                return knownCommits.contains(run.commit()) ? Progress.ENDED : Progress.NOT_FOUND;
             }
-            return knownCommits.contains(run.commit()) ? Progress.ENDED : Progress.NOT_FOUND;
+            if (cancels) {
+                // Buildbot ignores the call between a request's claim and its build's start, so it is repeated.
+                requestIdsByBranch.get(run.branch()).forEach(id -> api.sendJson("POST", "/buildrequests/" + id, CANCEL_CALL));
+            }
+            return Progress.STOPPING;
         });
     }
 
-    /** Buildbot ignores the call between a request's claim and its build's start, so it is repeated while the request is open. */
-    private static void cancelRequests(JsonClient api, List<JsonNode> openRequests, Set<Long> buildsetIds) {
-        for (JsonNode request : openRequests) {
-            if (buildsetIds.contains(request.path("buildsetid").asLong())) {
-                api.sendJson(
-                        "POST",
-                        "/buildrequests/" + request.path("buildrequestid").asLong(),
-                        CANCEL_CALL);
+    /** A buildset stays open for ever if the master stops just after the end of its last request, so only the requests count. */
+    private static ListMultimap<String, Long> listOpenRequests(JsonClient api) {
+        ListMultimap<Long, String> branchesByBuildset = ArrayListMultimap.create();
+        for (JsonNode buildset : listResources(api, "buildsets", "complete=false")) {
+            branchesByBuildset.putAll(
+                    Json.requireValue(buildset, "/bsid").asLong(),
+                    Json.requireValue(buildset, "/sourcestamps").findValuesAsText("branch"));
+        }
+        ListMultimap<String, Long> requestIdsByBranch = ArrayListMultimap.create();
+        for (JsonNode request : listResources(api, "buildrequests", "complete=false")) {
+            for (String branch : branchesByBuildset.get(Json.requireValue(request, "/buildsetid").asLong())) {
+                requestIdsByBranch.put(
+                        branch.replaceFirst("^refs/heads/", ""), Json.requireValue(request, "/buildrequestid").asLong());
             }
         }
+        return requestIdsByBranch;
     }
 
     private static List<JsonNode> listResources(JsonClient api, String type, String query) {

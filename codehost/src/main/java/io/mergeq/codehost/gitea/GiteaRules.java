@@ -131,7 +131,16 @@ record GiteaRules(
     }
 
     /** Parses a glob whose wildcards also match slashes. An invalid one matches only its own text. */
-    static Predicate<String> parseGlob(String pattern) {
+    private static Predicate<String> parseGlob(String pattern) {
+        return parseGlob(pattern, ".");
+    }
+
+    /** Parses the name of a protection rule, in which only {@code **} matches a slash. */
+    static Predicate<String> parseBranchGlob(String pattern) {
+        return parseGlob(pattern, "[^/]");
+    }
+
+    private static Predicate<String> parseGlob(String pattern, String wildcardClass) {
         StringBuilder expression = new StringBuilder();
         int depth = 0;
         for (MatchResult match : GLOB_TOKEN.matcher(pattern).results().toList()) {
@@ -143,7 +152,7 @@ record GiteaRules(
                 depth--;
                 expression.append(')');
             } else {
-                expression.append(depth > 0 && token.equals(",") ? "|" : translateToken(token));
+                expression.append(depth > 0 && token.equals(",") ? "|" : translateToken(token, wildcardClass));
             }
         }
         try {
@@ -153,10 +162,13 @@ record GiteaRules(
         }
     }
 
-    private static String translateToken(String token) {
+    private static String translateToken(String token, String wildcardClass) {
         if (token.startsWith("[")) {
             return token.replaceAll("(?<!^)[\\[&]", "\\\\$0").replaceFirst("^\\[!", "[^");
         }
-        return token.startsWith("*") ? ".*" : token.equals("?") ? "." : Pattern.quote(token.replaceFirst("^\\\\", ""));
+        if (token.startsWith("*")) {
+            return token.equals("*") ? wildcardClass + "*" : ".*";
+        }
+        return token.equals("?") ? wildcardClass : Pattern.quote(token.replaceFirst("^\\\\", ""));
     }
 }

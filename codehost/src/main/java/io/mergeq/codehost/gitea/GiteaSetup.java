@@ -220,7 +220,7 @@ final class GiteaSetup {
         return !hasFence()
                 && administrator.listPages("/branches").stream()
                         .map(branch -> branch.path("name").asText())
-                        .anyMatch(GiteaRules.parseGlob(RESERVED_NAMES));
+                        .anyMatch(GiteaRules.parseBranchGlob(RESERVED_NAMES));
     }
 
     private SetupRequirement requireReservedNames() {
@@ -352,7 +352,7 @@ final class GiteaSetup {
                 .map(json -> json.path("effective_branch_protection_name").asText());
         return administrator.listPages("/branch_protections").stream()
                 .filter(rule -> ruleName.map(rule.path("rule_name").asText()::equals)
-                        .orElseGet(() -> GiteaRules.parseGlob(
+                        .orElseGet(() -> GiteaRules.parseBranchGlob(
                                         rule.path("rule_name").asText())
                                 .test(branch)))
                 .min(Comparator.comparingLong(rule -> rule.path("priority").asLong()))

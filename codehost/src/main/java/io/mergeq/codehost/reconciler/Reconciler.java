@@ -265,6 +265,10 @@ final class Reconciler {
             });
             return Outcome.INCOMPLETE;
         }
+        if (stacked && parent == null) {
+            reporter.reportMissingQueue(pullRequest, rules.describeWrongBase(pullRequest));
+            return Outcome.WAITING;
+        }
         // Only an analysis lists the commits, so it must precede the acceptance too.
         QueueEntry analyzed = Optional.ofNullable(refusedEntriesByNumber.getIfPresent(pullRequest.number()))
                 .filter(refused -> refused.id().equals(id))
@@ -278,14 +282,12 @@ final class Reconciler {
         String baseChangeId = parent != null && (stacked || !approvers.isEmpty())
                 ? parent.id().value()
                 : null;
-        Optional<String> unmetCondition = stacked && parent == null
-                ? Optional.of(rules.describeWrongBase(pullRequest))
-                : rules.describeUnsupportedRules()
-                        .or(() -> rules.findUnmetCondition(
-                                pullRequest, approvers, selectEqualAttempt(pullRequest, analyzed, baseChangeId)))
-                        .or(() -> describeReplacedBase(pullRequest, labelEvent, approvers))
-                        .or(() -> describeContainingEntry(pullRequest))
-                        .or(() -> copyLfsObjects(pullRequest));
+        Optional<String> unmetCondition = rules.describeUnsupportedRules()
+                .or(() -> rules.findUnmetCondition(
+                        pullRequest, approvers, selectEqualAttempt(pullRequest, analyzed, baseChangeId)))
+                .or(() -> describeReplacedBase(pullRequest, labelEvent, approvers))
+                .or(() -> describeContainingEntry(pullRequest))
+                .or(() -> copyLfsObjects(pullRequest));
         if (unmetCondition.isPresent()) {
             return reportWaiting(pullRequest, unmetCondition.get());
         }

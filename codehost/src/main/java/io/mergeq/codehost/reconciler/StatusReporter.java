@@ -34,6 +34,7 @@ final class StatusReporter {
     private static final String COMMAND_PREFIX = "`git ";
 
     private static final String INCOMPLETE_SUFFIX = "; the update of the pull request or its branch will be repeated";
+    private static final String SHARED_HEAD_INFIX = "; pull request ";
     private static final Duration CACHE_RETENTION = Duration.ofDays(1);
 
     private final CodeHost host;
@@ -77,6 +78,20 @@ final class StatusReporter {
                 commentOnRefusal(pullRequest, reason);
             }
             waitingReasonsByNumber.put(pullRequest.number(), key);
+        }
+    }
+
+    /** Like {@link #reportWaiting}, for a pull request whose base has no queue. The landing of another one with its head stays visible. */
+    void reportMissingQueue(PullRequest pullRequest, String reason) {
+        CommitStatus shown = pullRequest.status();
+        if (shown == null || !showsCompletedLanding(pullRequest)) {
+            reportWaiting(pullRequest, reason);
+        } else if (!shown.description().contains(SHARED_HEAD_INFIX)) {
+            writeStatus(
+                    pullRequest,
+                    shown.state(),
+                    shown.description() + SHARED_HEAD_INFIX + pullRequest.number() + " has no queue",
+                    shown.url());
         }
     }
 

@@ -36,6 +36,12 @@ class GiteaRulesTest {
                 .isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"*, false", "mergeq/*, false", "mergeq?build/*, false", "**, true", "mergeq/**, true", "*/*/b?, true"})
+    void onlyADoubleStarOfABranchRuleMatchesASlash(String pattern, boolean expected) {
+        assertThat(GiteaRules.parseBranchGlob(pattern).test("mergeq/build/b0")).isEqualTo(expected);
+    }
+
     @Test
     void enabledSettingOfALaterGiteaIsNamed() throws IOException {
         assertThat(GiteaRules.listUnsupportedRules(

@@ -172,6 +172,21 @@ class PullRequestRouterTest {
     }
 
     @Test
+    void pullRequestWithoutAQueueKeepsTheLandingOfItsHeadVisible() {
+        landPullRequest(1, mainQueue);
+        InMemoryCodeHost.State backport = addBackport();
+        backport.base = new PullRequest.BaseBranch("stable", "tip", true);
+        backport.status = pullRequest.status;
+
+        reconcilePullRequest(2);
+        reconcilePullRequest(2);
+
+        assertThat(backport.status.state()).isEqualTo(pullRequest.status.state());
+        assertThat(backport.status.description())
+                .isEqualTo(pullRequest.status.description() + "; pull request 2 has no queue");
+    }
+
+    @Test
     void pendingChangeOfAnotherQueueKeepsTheSharedStatus() {
         InMemoryCodeHost.State backport = addBackport();
         reconcilePullRequest(1);

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CommitStatus;
+import io.mergeq.codehost.PendingStatuses;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.WebhookHint;
 import io.mergeq.config.CodeHostConfig;
@@ -72,6 +73,14 @@ class ReconcilerTest {
         reconcileAfterFailover(1);
 
         assertThat(queue.confirmedIds.contains(FIRST)).isEqualTo(hasLabel);
+    }
+
+    @Test
+    void disconnectionEndsThePendingStatus() {
+        PendingStatuses.cancelAll(host);
+
+        assertThat(pullRequest.status.state()).isEqualTo(CommitStatus.State.CANCELLED);
+        assertThat(pullRequest.status.description()).contains("disconnected");
     }
 
     @Test

@@ -28,6 +28,7 @@ final class BranchInventory {
     private final Set<BuildId> ownIds = new ConcurrentSkipListSet<>(Comparator.comparingLong(BuildId::value));
 
     private boolean isListed;
+    private int queueCount;
 
     /** The queues of the cluster, and the branches for which the other queues hold slots. */
     private record Owners(String ownQueue, Set<String> queues, Set<BuildId> otherIds) {
@@ -55,6 +56,12 @@ final class BranchInventory {
         return isListed;
     }
 
+    /** A queue can be removed before it has deleted the branches of its last runs, so that calls for a new listing. */
+    void observeQueueCount(int newQueueCount) {
+        isListed &= newQueueCount >= queueCount;
+        queueCount = newQueueCount;
+    }
+
     /** Thread-safe. */
     boolean hasOwnBranches() {
         return !ownIds.isEmpty();
@@ -69,8 +76,8 @@ final class BranchInventory {
     }
 
     /**
-     * Lists the remote's branches, and returns those of this queue. For an adoption, these include the branches of queues that only lost
-     * entries had added.
+     * Lists the remote's branches, and returns those of this queue. These include the branches that a removed queue has left,
+     * and for an adoption those of queues that only lost entries had added.
      */
     List<CiBranch> listBranches(CiQueueState state) throws GitException {
         Map<BuildId, String> tips = new TreeMap<>(Comparator.comparingLong(BuildId::value));
@@ -84,7 +91,8 @@ final class BranchInventory {
         branches.forEach(branch -> tips.remove(branch.id()));
         boolean isAdopting = state.ledger().adoption() != CiLedger.Adoption.DONE;
         for (BuildCommit.PushedBranch pushed : remote.readBranches(tips)) {
-            if (pushed.queue().equals(owners.ownQueue) || (isAdopting && !owners.queues.contains(pushed.queue()))) {
+            if (pushed.queue().equals(owners.ownQueue)
+                    || (!owners.queues.contains(pushed.queue()) && (isAdopting || remote.isOfOwnCluster(pushed)))) {
                 branches.add(pushed.branch());
             }
         }

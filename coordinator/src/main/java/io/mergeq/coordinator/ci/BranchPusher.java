@@ -117,6 +117,7 @@ final class BranchPusher implements CiStep {
             return pushes.getRetryAtMs() - nowMs;
         }
         CiQueueState state = CiQueueState.readState(queue);
+        inventory.observeQueueCount(state.queueCount());
         boolean needsRemote = !state.runs().isEmpty() || state.hasChanges();
         if (!needsRemote) {
             outages.recordProgress();
@@ -128,7 +129,7 @@ final class BranchPusher implements CiStep {
                 outages.recordAttempt();
             }
             return GATE_POLL_INTERVAL_MS;
-        } else if (outages.isBlocked()) {
+        } else if (outages.isBlocked() || !inventory.isListed()) {
             // During an outage no run waits, so only a claim shows whether the remote accepts pushes again.
             fence = null;
         }

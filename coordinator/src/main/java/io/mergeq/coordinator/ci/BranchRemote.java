@@ -33,6 +33,9 @@ interface BranchRemote {
     /** Describes those of the listed {@code tips} that a cluster has pushed. */
     List<BuildCommit.PushedBranch> readBranches(Map<BuildId, String> tips) throws GitException;
 
+    /** Returns whether a queue of this cluster has pushed {@code branch}. */
+    boolean isOfOwnCluster(BuildCommit.PushedBranch branch);
+
     BuildFence updateBranches(BuildFence fence, Map<BuildId, String> createdCommits, Set<BuildId> deletedIds)
             throws GitException;
 }

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.ci;
 
+import io.mergeq.coordinator.landing.QueueLineage;
 import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.BuildRequest;
 import io.mergeq.core.model.BuildResult;
@@ -82,6 +83,11 @@ record GitBranchRemote(
             BuildCommit.readBranch(mirror, tip.getKey(), tip.getValue()).ifPresent(branches::add);
         }
         return branches;
+    }
+
+    @Override
+    public boolean isOfOwnCluster(BuildCommit.PushedBranch branch) {
+        return QueueLineage.getClusterLineage(branch.lineage()).equals(QueueLineage.getClusterLineage(lineage));
     }
 
     @Override

@@ -64,6 +64,7 @@ final class RunObserver implements CiStep {
                 .or(() -> describeInterruption(nowMs))
                 .or(() -> describeDelays(nowMs))
                 .or(() -> describeSilence(nowMs))
+                .or(() -> describeUnconfirmedStop(nowMs))
                 .or(() -> Optional.ofNullable(latestLoss));
     }
 
@@ -193,6 +194,15 @@ final class RunObserver implements CiStep {
                                 + " ("
                                 + first + "). Make it build " + CiBranch.NAME_PREFIX
                                 + "* and report these checks. If it never will, find the runs with 'mergeq ci runs --all-queues', and run 'mergeq ci release RUN...'");
+    }
+
+    /** GitHub may take 5 minutes to stop a workflow, which is the default start timeout. */
+    private Optional<String> describeUnconfirmedStop(long nowMs) {
+        return tracker.mapRuns(runs -> runs.filter(run -> run.isStoppingSince(nowMs - 2 * settings.startTimeoutMs()))
+                .findFirst()
+                .map(run -> "the team's CI was asked to stop run " + run.getId()
+                        + ", but has not confirmed its end. If it no longer executes it, run 'mergeq ci release "
+                        + run.getId() + "'"));
     }
 
     /** Without a timeout, nothing ends a run whose CI has died. */

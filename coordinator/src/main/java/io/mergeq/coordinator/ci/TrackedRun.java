@@ -195,6 +195,11 @@ final class TrackedRun {
         }
     }
 
+    /** Returns whether the CI, which should confirm the end, has been stopping the run since {@code timeMs}. */
+    boolean isStoppingSince(long timeMs) {
+        return readsCi && stopRequestedAtMs <= timeMs;
+    }
+
     boolean isCancelAttempted() {
         return isCancelAttempted;
     }

@@ -98,6 +98,12 @@ final class WaitClassifier {
         } else if (remoteError != null
                 && FailureIsolation.findIsolatedChange(remoteError).isEmpty()) {
             return new WaitStatus(WaitReason.REMOTE_ERROR, "Nothing lands while the git remote fails: " + remoteError);
+        } else if (remoteError != null && hasPassed(change) && refusesAccount(remoteError)) {
+            return new WaitStatus(
+                            WaitReason.REMOTE_ERROR,
+                            "The branch's protection refuses mergeq's pushes. Cause: " + remoteError)
+                    .withNextStep(OPERATOR.createStep(
+                            "Let mergeq's account push to the branch; on a code host, run 'mergeq connect' again."));
         } else if (remoteError != null && isBlockedByIsolatedChange(queue, change, remoteError)) {
             return new WaitStatus(WaitReason.REMOTE_ERROR, "A build passed, but " + remoteError)
                     .withNextStep(
@@ -125,6 +131,12 @@ final class WaitClassifier {
         return reason == WaitReason.BUILDING && change.getRequiredPassCount() > 1
                 ? "It needs " + change.getRequiredPassCount() + " passed builds, to rule out an intermittent defect."
                 : "";
+    }
+
+    /** Gitea and GitHub give these reasons for every push of an account that a branch's protection does not list. */
+    private static boolean refusesAccount(String remoteError) {
+        return remoteError.contains("Not allowed to push to protected branch")
+                || remoteError.contains("not authorized to push to this branch");
     }
 
     private static boolean hasPassed(PendingChange change) {

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.codehost.ci.CheckState;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.CiChecks;
 import io.mergeq.core.model.CiLedger;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.QueueSettings;
 import io.mergeq.core.model.Verdict;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.core.state.Run;
@@ -330,6 +333,24 @@ class CiSimulationTest {
         assertThat(simulation.findProblem().orElseThrow()).contains("no run can start");
         simulation.checkVerdicts();
         simulation.checkCleanup();
+    }
+
+    @Test
+    void branchesOfARemovedQueueAreDeletedButNotThoseOfAnotherCluster() {
+        CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.CONFIRMING, Duration.ZERO);
+        simulation.submitChange(new ChangeId("landed"), false);
+        simulation.checkVerdicts();
+        QueueName name = new QueueName("removed");
+        simulation.cluster.applyCommand(
+                new Control.SetQueue(name, QueueSettings.INITIAL.withMainline("", "stable"), "admin"));
+        simulation.checkCleanup();
+        simulation.branches.addForeignBranch(new BuildId(1_001), name.value(), "lineage");
+        simulation.branches.addForeignBranch(new BuildId(1_002), name.value(), "other");
+
+        simulation.cluster.applyCommand(new Control.RemoveQueue(name, "admin"));
+        simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(simulation.branches.getBranchIds()).containsExactly(new BuildId(1_002));
     }
 
     private static void submitChanges(CiSimulation simulation, int defectCount) {

@@ -1,7 +1,5 @@
 package io.mergeq.coordinator.ci;
 
-import io.mergeq.core.model.RulesVersion;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.codehost.ci.BuildbotCanceller;
@@ -15,6 +13,7 @@ import io.mergeq.core.model.BuildKind;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.CiBranch;
 import io.mergeq.core.model.CiLedger;
+import io.mergeq.core.model.RulesVersion;
 import io.mergeq.core.model.RunRecord;
 import io.mergeq.core.model.RunSpec;
 import io.mergeq.core.model.SessionId;
@@ -41,6 +40,7 @@ class RunTrackerTest {
                         0,
                         0,
                         RulesVersion.LATEST,
+                        1,
                         true,
                         true,
                         CiLedger.INITIAL,

@@ -33,6 +33,7 @@ final class SimulatedBranches {
     private final Predicate<BuildRequest> isDefective;
     private final Map<BuildId, CiBranch> branches = new TreeMap<>(Comparator.comparingLong(BuildId::value));
     private final Map<String, CiBranch> branchesByCommit = new HashMap<>();
+    private final Map<String, BuildCommit.PushedBranch> foreignBranchesByCommit = new HashMap<>();
     private final Set<String> defectiveCommits = new HashSet<>();
     private final Set<BuildId> pushedIds = new HashSet<>();
     private Optional<BuildFence> fence = Optional.empty();
@@ -66,6 +67,13 @@ final class SimulatedBranches {
             branches.putAll(savedBranches);
             fence = savedFence;
         };
+    }
+
+    /** Adds the branch of an ended run of {@code queue}, in the cluster of {@code lineage}. */
+    void addForeignBranch(BuildId id, String queue, String lineage) {
+        CiBranch branch = new CiBranch(id, createCommit(), SimulatedCi.CHECKS, 0, 0);
+        branches.put(id, branch);
+        foreignBranchesByCommit.put(branch.commit(), new BuildCommit.PushedBranch(queue, lineage, branch));
     }
 
     /** Deletes a branch, as any writer can on Gitea. */
@@ -109,9 +117,16 @@ final class SimulatedBranches {
             public List<BuildCommit.PushedBranch> readBranches(Map<BuildId, String> tips) {
                 environment.delayCaller();
                 return tips.values().stream()
-                        .map(commit ->
-                                new BuildCommit.PushedBranch(QueueName.DEFAULT.value(), branchesByCommit.get(commit)))
+                        .map(commit -> foreignBranchesByCommit.getOrDefault(
+                                commit,
+                                new BuildCommit.PushedBranch(
+                                        QueueName.DEFAULT.value(), "lineage", branchesByCommit.get(commit))))
                         .toList();
+            }
+
+            @Override
+            public boolean isOfOwnCluster(BuildCommit.PushedBranch branch) {
+                return branch.lineage().equals("lineage");
             }
 
             @Override

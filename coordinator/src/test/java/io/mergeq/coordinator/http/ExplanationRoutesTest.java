@@ -199,6 +199,18 @@ class ExplanationRoutesTest {
     }
 
     @Test
+    void namesTheOperatorIfAProtectionRefusesTheAccount() {
+        openSession();
+        submitChange("refused", "x");
+        submitChange("dependent", "x");
+        runBuild("dependent", BuildResult.PASSED);
+        server.service.applyCommand(new MainlineCommand.SetRemoteError(FailureIsolation.formatProblem(
+                new ChangeId("refused"), "Not allowed to push to protected branch release/1")));
+
+        assertThat(explainChange("dependent").nextStep().toString()).contains("OPERATOR", "mergeq connect");
+    }
+
+    @Test
     void doesNotCallAbsentWorkersOutdated() {
         server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.LATEST));
         submitChange("a", "x");

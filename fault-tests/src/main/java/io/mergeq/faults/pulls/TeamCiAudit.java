@@ -68,12 +68,24 @@ record TeamCiAudit(Deployment deployment, TestCi ci, TeamCiWorkload workload) {
         return peakCount;
     }
 
-    /** After the last commit that a build has landed, the module of each of its members must be as the CI has tested it. */
-    CheckResult checkTestedTrees() {
+    CheckResult checkGroups() {
+        long groupCount = indexLandings().asMap().values().stream()
+                .filter(members -> members.size() > 1)
+                .count();
+        return CheckResult.of("groups", "CI", groupCount > 0, groupCount + " builds have landed several pull requests");
+    }
+
+    private ListMultimap<String, TestPullRequest> indexLandings() {
         ListMultimap<String, TestPullRequest> membersByBuild = ArrayListMultimap.create();
         workload.getModules().keySet().stream()
                 .filter(pullRequest -> pullRequest.findLanding().isPresent())
                 .forEach(landed -> membersByBuild.put(getVerdict(landed).build(), landed));
+        return membersByBuild;
+    }
+
+    /** After the last commit that a build has landed, the module of each of its members must be as the CI has tested it. */
+    CheckResult checkTestedTrees() {
+        ListMultimap<String, TestPullRequest> membersByBuild = indexLandings();
         List<String> violations = new ArrayList<>();
         membersByBuild.asMap().forEach((build, members) -> {
             TestPullRequest last = Collections.max(

@@ -41,6 +41,20 @@ public final class TeamCiCommand implements Callable<Integer> {
             description = "Use the GitHub test server and its Actions instead of Gitea and Buildbot.")
     private boolean usesGitHub;
 
+    @Option(
+            names = "--pipeline",
+            paramLabel = "NAME",
+            description = "With --github, the workflows: ${COMPLETION-CANDIDATES}.")
+    private ActionsRunner.Pipeline pipeline = ActionsRunner.Pipeline.SIMPLE;
+
+    @Option(names = "--require-groups", description = "Fail unless a build has landed several pull requests.")
+    private boolean requiresGroups;
+
+    @Option(
+            names = "--restore",
+            description = "At the end, restore a backup while runs of further pull requests are open.")
+    private boolean restores;
+
     @Option(names = "--pull-requests", paramLabel = "N", description = "The number of pull requests.")
     private int pullRequestCount = 200;
 
@@ -125,6 +139,10 @@ public final class TeamCiCommand implements Callable<Integer> {
             runPullRequests(deployment, ci, workload);
             TeamCiAudit audit = new TeamCiAudit(deployment, ci, workload);
             List<CheckResult> checks = new ArrayList<>();
+            if (restores) {
+                printProgress("Restoring a backup while runs are open");
+                restoreDuringRuns(root.resolve("backup.zip"), deployment, ci, workload);
+            }
             workload.listFailures().forEach(this::printProgress);
             checks.add(CheckResult.ofViolations(
                     "states",
@@ -135,6 +153,9 @@ public final class TeamCiCommand implements Callable<Integer> {
             checks.addAll(audit.checkRuns(budget));
             checks.addAll(new MainlineAudit(deployment).checkMainline());
             checks.add(audit.checkTestedTrees());
+            if (requiresGroups) {
+                checks.add(audit.checkGroups());
+            }
             checks.addAll(host.checkTraffic());
             List<DelayReport.Delay> delays =
                     checks.stream().allMatch(check -> check.status() == CheckResult.Status.HOLDS)
@@ -156,7 +177,7 @@ public final class TeamCiCommand implements Callable<Integer> {
     private TestCi startCi(Path directory, TestHost host) throws IOException {
         return host instanceof GiteaServer gitea
                 ? new BuildbotServer(directory, gitea, budget + 2, Duration.ofSeconds(ciTimeoutS))
-                : new ActionsRunner((GitHubServer) host, directory);
+                : new ActionsRunner((GitHubServer) host, directory, pipeline);
     }
 
     private void connectHost(Deployment deployment, TestCi ci) {
@@ -208,6 +229,28 @@ public final class TeamCiCommand implements Callable<Integer> {
             });
             tasks.awaitTasks();
         }
+    }
+
+    /** The restored cluster has no record of the runs that are open at its start. */
+    private void restoreDuringRuns(Path backup, Deployment deployment, TestCi ci, TeamCiWorkload workload)
+            throws IOException {
+        deployment.runMergeq(List.of("backup", backup.toString()));
+        long startMs = System.currentTimeMillis();
+        workload.setChecksBlocked(true);
+        List<TestPullRequest> pullRequests = workload.queueValidPullRequests(deployment, "restored", budget);
+        deployment.waitUntil(
+                "an open run",
+                () -> ci.listRuns().stream()
+                        .anyMatch(run -> run.startMs() >= startMs && run.endMs() == Long.MAX_VALUE));
+        deployment.runMergeq(List.of("cluster", "down"));
+        deployment.runMergeq(List.of("restore", backup.toString()));
+        deployment.runMergeq(List.of("cluster", "up"));
+        deployment.runMergeq(List.of("resume"));
+        deployment.waitUntil(
+                "the adoption of a run",
+                () -> deployment.runMergeq(List.of("events")).contains("run_adopted"));
+        workload.setChecksBlocked(false);
+        pullRequests.forEach(TestPullRequest::expectMerged);
     }
 
     /** Returns when {@code host} received the last result for each commit. Actions is part of its host. */

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 
 /** Pull requests of which each edits one module, and the pipeline that tests them. */
 final class TeamCiWorkload {
@@ -31,6 +32,7 @@ final class TeamCiWorkload {
     private static final String TEST_SCRIPT = """
             records='%s'
             sleep %s
+            while [ -e "$records/blocked" ]; do sleep 0.2; done
             status=0
             case $1 in
               ci/windows) sh check.sh || status=1 ;;
@@ -92,6 +94,24 @@ final class TeamCiWorkload {
             openedCount += size;
             Thread.sleep(Math.round(
                     size * random.nextExponential() * Duration.ofHours(1).toMillis() / ratePerHour));
+        }
+    }
+
+    /** Returns {@code count} valid pull requests once they are queued. */
+    List<TestPullRequest> queueValidPullRequests(Deployment deployment, String name, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index ->
+                        enterQueue(deployment, "m" + index % TestRepository.MODULE_COUNT, name + "-" + index, "txt"))
+                .toList();
+    }
+
+    /** A blocked check does not end by itself. */
+    void setChecksBlocked(boolean isBlocked) throws IOException {
+        Path file = recordDirectory.resolve("blocked");
+        if (isBlocked) {
+            Files.createFile(file);
+        } else {
+            Files.delete(file);
         }
     }
 

@@ -58,8 +58,8 @@ public record BuildCommit(
     private static final String QUEUE_TRAILER = "Mergeq-Queue: ";
     private static final String CHECK_TRAILER = "Mergeq-Check: ";
 
-    /** A branch that some cluster has pushed for {@code queue}. */
-    public record PushedBranch(String queue, CiBranch branch) {}
+    /** A branch that the cluster of {@code lineage} has pushed for {@code queue}. */
+    public record PushedBranch(String queue, String lineage, CiBranch branch) {}
 
     public BuildCommit {
         checks = List.copyOf(checks);
@@ -80,13 +80,14 @@ public record BuildCommit(
                 .lines()
                 .toList();
         List<String> checks = listTrailers(lines, CHECK_TRAILER);
-        if (checks.isEmpty() || lines.stream().noneMatch(line -> line.startsWith("Mergeq-Run: " + run + " "))) {
+        List<String> lineages = listTrailers(lines, "Mergeq-Run: " + run + " ");
+        if (checks.isEmpty() || lineages.isEmpty()) {
             return Optional.empty();
         }
         long timeMs = 1_000 * Objects.requireNonNullElse(Longs.tryParse(lines.get(0)), 0L);
         return listTrailers(lines, QUEUE_TRAILER).stream()
                 .findFirst()
-                .map(queue -> new PushedBranch(queue, new CiBranch(run, commit, checks, timeMs, 0)));
+                .map(queue -> new PushedBranch(queue, lineages.get(0), new CiBranch(run, commit, checks, timeMs, 0)));
     }
 
     private static List<String> listTrailers(List<String> lines, String prefix) {

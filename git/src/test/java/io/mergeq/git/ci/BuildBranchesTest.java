@@ -113,7 +113,7 @@ class BuildBranchesTest {
 
         assertThat(BuildCommit.readBranch(mirror, FIRST, commit))
                 .contains(new BuildCommit.PushedBranch(
-                        "release/1", new CiBranch(FIRST, commit, CHECKS, 1_000 * TIME_S, 0)));
+                        "release/1", OWNER.lineage(), new CiBranch(FIRST, commit, CHECKS, 1_000 * TIME_S, 0)));
         assertThat(BuildCommit.readBranch(mirror, SECOND, commit)).isEmpty();
         assertThat(BuildCommit.readBranch(mirror, FIRST, base)).isEmpty();
     }

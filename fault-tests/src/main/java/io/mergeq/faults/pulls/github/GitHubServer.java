@@ -271,6 +271,11 @@ public final class GitHubServer implements TestHost {
         available = true;
     }
 
+    /** Its lock guards the returned model. */
+    RepositoryModel getModel() {
+        return model;
+    }
+
     @Override
     public List<CheckResult> checkTraffic() {
         CheckResult schemaCheck = CheckResult.ofViolations(

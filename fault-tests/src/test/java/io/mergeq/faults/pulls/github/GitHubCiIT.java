@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
+import io.mergeq.cli.cluster.Polling;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.QueueBranch;
 import io.mergeq.codehost.SetupRequirement;
+import io.mergeq.codehost.ci.CheckState;
 import io.mergeq.codehost.ci.CiCanceller.Progress;
 import io.mergeq.codehost.ci.CiHost;
 import io.mergeq.codehost.ci.CiReporter;
@@ -18,13 +20,20 @@ import io.mergeq.codehost.github.GitHubHost;
 import io.mergeq.config.CiConfig;
 import io.mergeq.config.LandingConfig;
 import io.mergeq.faults.pulls.github.RepositoryModel.WorkflowRun;
+import io.mergeq.faults.pulls.github.WorkflowEngine.Job;
+import io.mergeq.faults.pulls.github.WorkflowEngine.Workflow;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -133,7 +142,9 @@ class GitHubCiIT extends AbstractGitHubClientIT {
         List<CiRun> runs = createRuns(ACTIONS, 3);
         for (CiRun run : runs) {
             for (int count = 0; count < 100; count++) {
-                addJob(run, addWorkflow(run, "push", run.branch()), "other", "success");
+                WorkflowRun other = addWorkflow(run, "push", run.branch());
+                addJob(run, other, "other", "success");
+                server.editModel(model -> other.conclusion = "SUCCESS");
             }
             WorkflowRun workflow = addWorkflow(run, "push", run.branch());
             addJob(run, workflow, "test", "success");
@@ -153,6 +164,98 @@ class GitHubCiIT extends AbstractGitHubClientIT {
         assertThat(cancelRun(runs.get(0))).isEqualTo(Progress.DEFERRED);
         timeNs.addAndGet(Duration.ofSeconds(61).toNanos());
         assertThat(ci.readStates(runs.subList(1_000, 1_001))).hasSize(1);
+    }
+
+    @Test
+    void batchThatTakesTheLastPermitReadsItsFurtherPages() {
+        assertThat(ci.readStates(createRuns(ACTIONS, 19 * 50))).hasSize(19 * 50);
+        CiRun run = createRun(ACTIONS);
+        WorkflowRun workflow = addWorkflow(run, "push", run.branch());
+        IntStream.range(0, 104).forEach(index -> addJob(run, workflow, "matrix " + index, "success"));
+        addJob(run, workflow, "test", "success");
+        server.editModel(model -> workflow.conclusion = "SUCCESS");
+
+        assertThat(readState(run)).isNotNull().extracting(CiRunState::phase).isEqualTo(Phase.PASSED);
+        assertThat(ci.readStates(List.of(run))).isEmpty();
+    }
+
+    @Test
+    void passWaitsForALateJobOfTheSameName() {
+        CiRun run = createRun(ACTIONS);
+        AtomicBoolean isBuilt = new AtomicBoolean();
+        try (WorkflowEngine engine = new WorkflowEngine(server.getModel())) {
+            startPush(
+                    engine,
+                    run,
+                    new Workflow("", List.of(Job.create("test", Job.NO_STEP))),
+                    new Workflow(
+                            "",
+                            List.of(
+                                    Job.create("build", createGatedStep(isBuilt)),
+                                    Job.create("test", (commit, isCancelled) -> "failure", "build"))));
+            assertThat(awaitState(run, state -> state.checks().get("test") == CheckState.PASSED)
+                            .result())
+                    .isNull();
+
+            isBuilt.set(true);
+
+            assertThat(awaitState(run, CiRunState::hasEnded).result()).isEqualTo(Phase.FAILED);
+        }
+    }
+
+    @Test
+    void summaryThatFailsAfterACancellationIsNoEvidence() {
+        CiRun run = createRun(ACTIONS);
+        try (WorkflowEngine engine = new WorkflowEngine(server.getModel())) {
+            startPush(
+                    engine,
+                    run,
+                    new Workflow(
+                            "",
+                            List.of(
+                                    Job.create("unit", createGatedStep(new AtomicBoolean())),
+                                    Job.createSummary("test", "unit"))));
+            awaitState(run, state -> state.phase() == Phase.RUNNING);
+
+            assertThat(cancelRun(run)).isEqualTo(Progress.STOPPING);
+
+            assertThat(awaitState(run, state -> state.result() != null).result())
+                    .isEqualTo(Phase.CANCELLED);
+        }
+    }
+
+    @Test
+    void runThatWaitsForItsConcurrencyGroupIsQueuedAndAReplacedOneIsNoEvidence() {
+        List<CiRun> runs = createRuns(ACTIONS, 3);
+        AtomicBoolean mayEnd = new AtomicBoolean();
+        try (WorkflowEngine engine = new WorkflowEngine(server.getModel())) {
+            runs.forEach(run -> startPush(
+                    engine, run, new Workflow("shared", List.of(Job.create("test", createGatedStep(mayEnd))))));
+            server.editModel(
+                    model -> model.workflowRunsById.values().forEach(workflow -> workflow.createdAt = Instant.EPOCH));
+
+            assertThat(awaitState(runs.get(1), CiRunState::hasEnded).result()).isEqualTo(Phase.CANCELLED);
+            assertThat(awaitState(runs.get(2), state -> true).openJobs().values())
+                    .containsExactly(CheckState.QUEUED);
+            mayEnd.set(true);
+            assertThat(awaitState(runs.get(2), CiRunState::hasEnded).result()).isEqualTo(Phase.PASSED);
+        }
+    }
+
+    @Test
+    void pushStaysWithinTheLimitOfWorkflowRuns() {
+        Workflow[] workflows =
+                Collections.nCopies(10, new Workflow("", List.of())).toArray(Workflow[]::new);
+        try (WorkflowEngine engine = new WorkflowEngine(server.getModel())) {
+            List<CiRun> firstRuns = createRuns(ACTIONS, Math.min(100, ci.getMaxRunsPerPush(ACTIONS)));
+            firstRuns.forEach(run -> startPush(engine, run, workflows));
+            assertThat(engine.getDroppedCount()).isZero();
+
+            assertThat(ci.readStates(firstRuns)).isNotEmpty();
+
+            assertThat(ci.getMaxRunsPerPush(ACTIONS) * workflows.length)
+                    .isBetween(WorkflowEngine.MAX_WORKFLOWS_PER_WINDOW / 2, WorkflowEngine.MAX_WORKFLOWS_PER_WINDOW);
+        }
     }
 
     @Test
@@ -246,6 +349,28 @@ class GitHubCiIT extends AbstractGitHubClientIT {
 
     private CiRunState readState(CiRun run) {
         return ci.readStates(List.of(run)).get(run);
+    }
+
+    /** Each read is in a new window of the client's rate limit. */
+    private CiRunState awaitState(CiRun run, Predicate<CiRunState> condition) {
+        AtomicReference<CiRunState> state = new AtomicReference<>();
+        Polling.requireCondition(
+                "the expected state of " + run.branch(),
+                () -> {
+                    timeNs.addAndGet(Duration.ofSeconds(61).toNanos());
+                    state.set(readState(run));
+                    return condition.test(state.get());
+                },
+                Duration.ofMinutes(1));
+        return state.get();
+    }
+
+    private static void startPush(WorkflowEngine engine, CiRun run, Workflow... workflows) {
+        engine.startPush(run.branch(), run.commit(), List.of(workflows), () -> {});
+    }
+
+    private static WorkflowEngine.Step createGatedStep(AtomicBoolean mayEnd) {
+        return (commit, isCancelled) -> WorkflowEngine.waitUntil(mayEnd::get, isCancelled) ? "success" : "cancelled";
     }
 
     private Progress cancelRun(CiRun run) {
