@@ -6,7 +6,7 @@ The journal admitted it, and a model reproduced it on Gitea 1.25.5 with a rename
 
 **Fix.** A name passes to another branch only if the child leaves its base or is closed with it. So a user's change of the base, or a reopening, voids approvals against other branches, on both hosts.
 
-**Tests.** `GiteaTimelineTest.userWhoRetargetsOrReopensMayHaveReplacedTheBase`, `GitHubClientIT.changeOfTheBaseByAUserVoidsAStackedApproval`.
+**Tests.** `GiteaTimelineTest.userWhoRetargetsOrReopensMayHaveReplacedTheBase`, `GitHubClientIT.changeOfTheBaseByAUserVoidsApprovalsAndTheLabel`.
 
 ## Three more ways to pass on a name
 

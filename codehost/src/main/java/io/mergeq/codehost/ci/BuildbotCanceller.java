@@ -1,16 +1,12 @@
 package io.mergeq.codehost.ci;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Suppliers;
-import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.SetMultimap;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
@@ -24,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -85,7 +80,9 @@ public final class BuildbotCanceller implements CiCanceller {
             }
             if (cancels) {
                 // Buildbot ignores the call between a request's claim and its build's start, so it is repeated.
-                requestIdsByBranch.get(run.branch()).forEach(id -> api.sendJson("POST", "/buildrequests/" + id, CANCEL_CALL));
+                requestIdsByBranch
+                        .get(run.branch())
+                        .forEach(id -> api.sendJson("POST", "/buildrequests/" + id, CANCEL_CALL));
             }
             return Progress.STOPPING;
         });
@@ -101,9 +98,11 @@ public final class BuildbotCanceller implements CiCanceller {
         }
         ListMultimap<String, Long> requestIdsByBranch = ArrayListMultimap.create();
         for (JsonNode request : listResources(api, "buildrequests", "complete=false")) {
-            for (String branch : branchesByBuildset.get(Json.requireValue(request, "/buildsetid").asLong())) {
+            for (String branch : branchesByBuildset.get(
+                    Json.requireValue(request, "/buildsetid").asLong())) {
                 requestIdsByBranch.put(
-                        branch.replaceFirst("^refs/heads/", ""), Json.requireValue(request, "/buildrequestid").asLong());
+                        branch.replaceFirst("^refs/heads/", ""),
+                        Json.requireValue(request, "/buildrequestid").asLong());
             }
         }
         return requestIdsByBranch;

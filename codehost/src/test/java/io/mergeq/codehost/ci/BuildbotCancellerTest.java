@@ -24,7 +24,11 @@ import org.junit.jupiter.api.Test;
 class BuildbotCancellerTest {
     private static final List<CiRun> RUNS = IntStream.range(0, 3)
             .mapToObj(index -> new CiRun(
-                    "mergeq/build/b" + index, "%040d".formatted(index), List.of("test"), new CiReporter.Account("ci"), Instant.EPOCH))
+                    "mergeq/build/b" + index,
+                    "%040d".formatted(index),
+                    List.of("test"),
+                    new CiReporter.Account("ci"),
+                    Instant.EPOCH))
             .toList();
     private static final String REQUESTS =
             "{\"buildrequests\": [{\"buildsetid\": 1, \"buildrequestid\": 11}, {\"buildsetid\": 2, \"buildrequestid\": 12}]}";
@@ -48,7 +52,8 @@ class BuildbotCancellerTest {
             }
         });
         server.start();
-        canceller = new BuildbotCanceller(URI.create("http://127.0.0.1:" + server.getAddress().getPort()), Optional.empty());
+        canceller = new BuildbotCanceller(
+                URI.create("http://127.0.0.1:" + server.getAddress().getPort()), Optional.empty());
     }
 
     @AfterEach

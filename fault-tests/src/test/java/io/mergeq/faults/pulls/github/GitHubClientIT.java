@@ -219,7 +219,7 @@ class GitHubClientIT extends AbstractGitHubClientIT {
         assertThat(readPullRequest().base().name()).isEqualTo("main");
         assertThat(readPullRequest().requirements().reviews())
                 .extracting(BranchRules.Review::baseBranch)
-                .containsExactly("main", "parent");
+                .containsExactly("", "parent");
     }
 
     @Test
@@ -447,14 +447,18 @@ class GitHubClientIT extends AbstractGitHubClientIT {
     }
 
     @Test
-    void changeOfTheBaseByAUserVoidsAStackedApproval() {
+    void changeOfTheBaseByAUserVoidsApprovalsAndTheLabel() {
         createBranch("scratch");
         server.retargetPullRequest(number, "scratch");
         server.submitReview(number, "raj", commit, true);
         server.retargetPullRequest(number, "main");
         assertThat(readPullRequest().requirements().reviews())
                 .extracting(BranchRules.Review::baseBranch)
-                .containsExactly("main", "");
+                .containsExactly("", "");
+        assertThat(readPullRequest().labelEvent().replacedBase()).isEqualTo("main");
+        server.setLabel(number, "ada", false);
+        server.setLabel(number, "ada", true);
+        assertThat(readPullRequest().labelEvent().replacedBase()).isNull();
     }
 
     @ParameterizedTest
