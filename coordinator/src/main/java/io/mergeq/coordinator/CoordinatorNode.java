@@ -174,6 +174,8 @@ public final class CoordinatorNode implements AutoCloseable {
             return tokens.findProblem(controller.getQueueService());
         });
         health.addStateCheck(
+                HealthProblem.Kind.QUEUE_STALLED, controller.getQueueService(), replica.getPlanner()::findProblem);
+        health.addStateCheck(
                 HealthProblem.Kind.JOB_WITHOUT_WORKER, controller.getQueueService(), JobWorkerCheck::findProblem);
         health.addStateCheck(
                 HealthProblem.Kind.REMOTE_ROLLED_BACK,
