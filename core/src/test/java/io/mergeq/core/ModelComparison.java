@@ -34,10 +34,18 @@ final class ModelComparison {
     void checkInvariants(QueueView queue) {
         assertThat(getIds(queue.getPendingChanges())).isEqualTo(model.order);
         assertThat(getIds(queue.listChangesByAuthor("author"))).isEqualTo(getIds(queue.getPendingAndHeldChanges()));
-        assertThat(model.order)
+        Comparator<ChangeId> indexOrder = Comparator.comparing(
+                id -> queue.findPendingChange(id).getPosition().index());
+        assertThat(model.order.stream().filter(id -> !model.isPrioritized(id)).toList())
+                .isSortedAccordingTo(indexOrder);
+        // No move passes a change that has been overtaken in two rounds.
+        long barrierRank =
+                PendingChange.computeRank(0, queue.getControls().moveLimit().computeBarrier(queue.getTimeMs()));
+        assertThat(model.order.stream()
+                        .filter(id -> queue.findPendingChange(id).getRank() >= barrierRank)
+                        .toList())
                 .isSortedAccordingTo(Comparator.comparing((ChangeId id) -> !model.isPrioritized(id))
-                        .thenComparing(
-                                id -> queue.findPendingChange(id).getPosition().index()));
+                        .thenComparing(indexOrder));
         assertThat(queue.listChangesByAuthor("other")).isEmpty();
         for (PendingChange change : queue.getPendingChanges()) {
             checkEdges(change);

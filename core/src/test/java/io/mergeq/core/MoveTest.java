@@ -124,8 +124,9 @@ class MoveTest {
             for (String suffix : List.of("-1", "-2")) {
                 queue.submitChange(id + suffix, "t");
                 setUrgent(id + suffix, true);
-                queue.landChange(id + suffix);
             }
+            queue.landChange(id + "-1");
+            queue.landChange(id + "-2");
         }
         queue.advanceTime(MoveLimit.ROUND_DURATION_MS);
         Stream.of("later", "third").forEach(id -> queue.submitChange(id, "t"));
@@ -134,6 +135,20 @@ class MoveTest {
         assertThat(queue.getView().getPendingChanges()).hasToString("[a, b, fix, third, later]");
         queue.applyCommand(new Control.PauseLanding("incident", "admin", true));
         queue.landChange("third");
+    }
+
+    @Test
+    void landingOfAnUrgentChangeEndsItsRound() {
+        for (String id : List.of("first", "second")) {
+            queue.submitChange(id, "t");
+            setUrgent(id, true);
+            queue.landChange(id);
+        }
+        queue.submitChange("third", "t");
+
+        setUrgent("third", true);
+
+        assertThat(queue.getView().getPendingChanges()).hasToString("[a, b, fix, third]");
     }
 
     private List<QueueEvent> setUrgent(String id, boolean urgent) {

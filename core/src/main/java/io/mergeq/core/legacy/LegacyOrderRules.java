@@ -33,6 +33,11 @@ final class LegacyOrderRules extends OrderRules {
     }
 
     @Override
+    public MoveLimit recordVerdictAfterMove(MoveLimit limit, long timeMs) {
+        return version >= RulesVersion.V6 ? super.recordVerdictAfterMove(limit, timeMs) : limit;
+    }
+
+    @Override
     public boolean recordsHoldHistory() {
         return version >= RulesVersion.V4;
     }

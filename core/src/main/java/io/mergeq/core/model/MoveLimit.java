@@ -16,7 +16,7 @@ public record MoveLimit(List<Round> rounds) {
     /** The number of rounds in which a change may be passed. */
     public static final int MAX_ROUND_COUNT = 2;
 
-    /** The stalls of moves within this time mostly overlap, so they count as one round. */
+    /** The stalls of moves within this time mostly overlap, so they count as one round, until a moved change is final. */
     public static final long ROUND_DURATION_MS = 5 * 60_000;
 
     /** The moves from {@code startedAtMs} on. {@code nextSequence} exceeds the sequence of every change that they passed. */
@@ -44,6 +44,17 @@ public record MoveLimit(List<Round> rounds) {
         Stream<Round> retainedRounds = rounds.stream().skip(Math.max(0, rounds.size() - MAX_ROUND_COUNT));
         return new MoveLimit(Stream.concat(retainedRounds, Stream.of(new Round(timeMs, nextSequence)))
                 .toList());
+    }
+
+    /** Returns a limit in which the next move begins another round. The open round is backdated by its full duration. */
+    public MoveLimit withoutOpenRound(long timeMs) {
+        if (!isRoundOpen(timeMs)) {
+            return this;
+        }
+        List<Round> closedRounds = new ArrayList<>(rounds);
+        Round last = closedRounds.remove(rounds.size() - 1);
+        closedRounds.add(new Round(last.startedAtMs() - ROUND_DURATION_MS, last.nextSequence()));
+        return new MoveLimit(closedRounds);
     }
 
     public boolean isRoundOpen(long timeMs) {

@@ -21,6 +21,11 @@ public class OrderRules {
         return limit.withMove(timeMs, nextSequence);
     }
 
+    /** Returns the limit after the verdict of a change that had moved ahead. The stall of a later move overlaps no earlier one. */
+    public MoveLimit recordVerdictAfterMove(MoveLimit limit, long timeMs) {
+        return limit.withoutOpenRound(timeMs);
+    }
+
     /** Returns whether a change has a {@link HoldHistory}, with the prerequisites that it awaits. */
     public boolean recordsHoldHistory() {
         return true;

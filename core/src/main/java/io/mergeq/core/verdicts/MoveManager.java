@@ -100,6 +100,15 @@ public final class MoveManager {
         return affectedChanges;
     }
 
+    /** Must precede the removal of {@code change}, which has become final, from the graph. */
+    void recordVerdict(PendingChange change) {
+        if (change.isPrioritized()) {
+            state.controls = state.controls.withMoveLimit(state.getRules()
+                    .orderRules()
+                    .recordVerdictAfterMove(state.controls.moveLimit(), state.getTimeMs()));
+        }
+    }
+
     /** Clears the urgency of {@code root} and its stack descendants, so that they move back. */
     void clearPriority(PendingChange root) {
         NavigableSet<PendingChange> worklist = new TreeSet<>(PendingChange.QUEUE_ORDER);

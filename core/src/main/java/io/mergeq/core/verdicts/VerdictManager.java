@@ -225,6 +225,7 @@ public final class VerdictManager {
                 change.getBuildRecords());
         // The outcome records the cancel requests, but its event precedes theirs because it causes them.
         state.events.add(eventIndex, new QueueEvent.ChangeResolved(outcome));
+        moves.recordVerdict(change);
         removeFromGraph(change, outcome.isLanded());
         builds.getGroups().applyOutcome(change, outcome.isLanded());
         order.recordVerdict(change);
