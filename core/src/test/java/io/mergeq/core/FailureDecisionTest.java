@@ -94,6 +94,16 @@ class FailureDecisionTest {
     }
 
     @Test
+    void supportingBuildMustNotBeRefutedOnItsFailedTarget() {
+        queue.submitChange("between", "own");
+        queue.submitChange("dependent", "own");
+        BuildSpec dependentFailure = failBuild(queue.fundPath("dependent"), "own");
+        queue.applyCommand(new Command.CancelChange(new ChangeId("between"), "admin", true));
+
+        queue.assertRejected(createConfirmation(first, dependentFailure, check), INSUFFICIENT_EVIDENCE);
+    }
+
+    @Test
     void discardedBuildIsNoEvidence() {
         queue.applyCommand(new AttributionCommand.DiscardBuilds(HEAD, List.of(first.id())));
         queue.assertRejected(createDecision(new FailureDecision.Resume()), INSUFFICIENT_EVIDENCE);

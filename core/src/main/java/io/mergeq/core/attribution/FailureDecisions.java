@@ -100,6 +100,14 @@ final class FailureDecisions {
             builds.add(requireFailedBuild(change, supporting.head(), supporting.build()));
         }
         Verdict.Failed failed = createVerdict(change, deferred, builds);
+        if (state.getRules().evidenceRules().requiresMatchingEvidence()) {
+            for (Build build : builds) {
+                requireCondition(
+                        !BuildFailure.of(build).isRefuted(),
+                        INSUFFICIENT_EVIDENCE,
+                        () -> "an assumption of build " + build.getId() + " was wrong on its failed targets");
+            }
+        }
         List<BuildFailure> ownFailures = builds.stream()
                 .filter(build -> build.getMembers().equals(List.of(change)))
                 .map(BuildFailure::of)

@@ -56,6 +56,11 @@ final class LegacyEvidenceRules extends EvidenceRules {
     }
 
     @Override
+    public boolean requiresMatchingEvidence() {
+        return version >= RulesVersion.V6;
+    }
+
+    @Override
     public boolean hasTimers() {
         return version == RulesVersion.V2;
     }

@@ -139,6 +139,12 @@ public record BuildFailure(Build build, List<String> namedTargets) {
                 .count();
     }
 
+    /** Returns whether an assumption of the build has turned out wrong on each target that may have failed. */
+    public boolean isRefuted() {
+        return build.getRecord().isContradicted()
+                && namedTargets.stream().allMatch(build.getRecord()::isContradictedOn);
+    }
+
     /** Returns whether both failures name a common target, or neither names any. */
     public boolean hasCommonFailedTarget(BuildFailure other) {
         return namedTargets.isEmpty()

@@ -58,6 +58,11 @@ public class EvidenceRules {
                 && TargetSet.intersectsSorted(check.targets(), change.getSpec().targets());
     }
 
+    /** Returns whether a failure is confirmed only by builds whose assumptions have held on a failed target. */
+    public boolean requiresMatchingEvidence() {
+        return true;
+    }
+
     /** Returns whether the state machine itself starts checks when their time has come. */
     public boolean hasTimers() {
         return false;

@@ -130,17 +130,11 @@ final class VerdictAttempt {
                                 && runningBuilds.get(0).getTargets().stream().allMatch(check::coversTarget));
     }
 
-    /** The state machine refuses two equal probes, so the second build is the least tree if that differs, and otherwise a path. */
+    /** The state machine refuses two equal probes, so one of the two builds is a path. Both have the changes that are expected to land. */
     private static Command createRepetition(
             PendingChange change, List<ChangeId> includedIds, List<PendingChange> unlikelyChanges) {
-        int ancestorCount = change.getPendingAncestors().size();
-        if (change.getRunningBuilds().stream()
-                .anyMatch(build -> build.getKind() != BuildKind.PROBE
-                        || (includedIds.size() > ancestorCount
-                                && build.getIncludedDependencies().size() == ancestorCount))) {
+        if (change.getRunningBuilds().stream().anyMatch(build -> build.getKind() != BuildKind.PROBE)) {
             return Command.FundBuild.createProbe(change.getId(), includedIds);
-        } else if (includedIds.size() > ancestorCount) {
-            return Command.FundBuild.createProbe(change.getId(), List.of());
         }
         return new Command.FundBuild(
                 change.getId(),

@@ -47,6 +47,10 @@ record Baseline(BuildFailure failure, List<AttributionCheck> checks) {
         return checks.stream().map(AttributionCheck::build).toList();
     }
 
+    boolean coversTarget(String target) {
+        return checks.stream().anyMatch(check -> check.coversTarget(target));
+    }
+
     boolean precedesBuild(Build build) {
         return build.getId().isAfter(getLastCheck().build());
     }

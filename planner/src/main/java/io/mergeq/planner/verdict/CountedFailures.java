@@ -5,11 +5,11 @@ import io.mergeq.core.model.FailedTest;
 import io.mergeq.core.model.TargetSet;
 import io.mergeq.core.state.Build;
 import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.MatchingFailure;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.TrialBuilds;
 import io.mergeq.core.state.VerdictRules;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -19,16 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The failed builds that count against one change, now or if its unresolved dependencies have given outcomes. */
 final class CountedFailures {
-    /** The builds of the change that no other change explains, in completion order. */
+    /**
+     * The builds of the change whose assumptions have held on a failed target, in completion order. Any other may have failed
+     * for a change that it included, or for a prerequisite that it lacked, so it is no evidence at all.
+     */
     final List<BuildFailure> own;
 
-    /** Those of {@link #own} whose assumptions have held. A landed change that was missing from the others may explain them. */
-    final List<BuildFailure> unrefuted;
-
-    /** {@link #unrefuted}, and the change's other failures that have one of {@link #ownTests}, which shows that they have its cause. */
-    final List<BuildFailure> checkable;
-
-    /** The tests, with their messages, that have failed in {@link #unrefuted} and that no other change explains. */
+    /** The tests, with their messages, that have failed in {@link #own} and that no other change explains. */
     private final Set<FailedTest> ownTests;
 
     private final ChangeFailures candidates;
@@ -41,17 +38,7 @@ final class CountedFailures {
         this.candidates = candidates;
         this.omitted = omitted;
         this.own = losses.isEmpty() ? selectOwnFailures() : losses;
-        this.unrefuted = own.stream().filter(this::isUnrefuted).toList();
-        this.ownTests = unrefuted.stream().flatMap(this::streamUnexplainedTests).collect(Collectors.toSet());
-        this.checkable = ownTests.isEmpty()
-                ? unrefuted
-                : Stream.concat(
-                                unrefuted.stream(),
-                                candidates.ownFailures.stream()
-                                        .filter(failure ->
-                                                !listOwnTests(failure).isEmpty()))
-                        .distinct()
-                        .toList();
+        this.ownTests = own.stream().flatMap(this::streamUnexplainedTests).collect(Collectors.toSet());
     }
 
     /** Selects the failures that count for a verdict now. If there are {@code losses}, they replace the change's failed builds. */
@@ -66,7 +53,7 @@ final class CountedFailures {
     }
 
     /** Returns whether the tree of {@code failure} is wrong on each target that may have failed, if it is also wrong about {@code mismatches}. */
-    static boolean isRefuted(BuildFailure failure, List<PendingChange> mismatches) {
+    private static boolean isRefuted(BuildFailure failure, List<PendingChange> mismatches) {
         BuildRecord record = failure.build().getRecord();
         return (record.isContradicted() || !mismatches.isEmpty())
                 && failure.namedTargets().stream()
@@ -81,31 +68,14 @@ final class CountedFailures {
 
     /** Returns the failures that may repeat another. The change's own come first, because its dependents may have thousands. */
     Stream<BuildFailure> streamRepetitions() {
-        Stream<BuildFailure> ownFailures = candidates.ownFailures.stream()
-                .filter(failure -> isUnrefuted(failure) || (mayRepeatOwnFailure(failure) && !includesSuspect(failure)));
         return Stream.concat(
-                ownFailures,
+                own.stream(),
                 Stream.of(candidates)
                         .flatMap(all -> all.listDependentFailures().stream())
-                        .filter(this::isUnrefuted));
+                        .filter(failure -> isUnrefuted(failure) && !awaitsDependency(failure)));
     }
 
-    /**
-     * Returns the failures that may repeat {@code first}, one of {@link #checkable}. If it names tests, they fail one of those. A refuted
-     * build counts too if its message is the same, because then no other cause is plausible for only one of the two.
-     */
-    Stream<BuildFailure> streamRepetitions(BuildFailure first) {
-        List<FailedTest> tests = listOwnTests(first);
-        return tests.isEmpty()
-                ? streamRepetitions()
-                : Stream.concat(
-                        streamRepetitions().filter(second -> mayRepeatTests(first, second)),
-                        candidates
-                                .streamFailures()
-                                .filter(second -> !Collections.disjoint(listNamedTests(second), tests)));
-    }
-
-    /** Returns false if {@code second} names tests, and none of those that {@code first}, one of {@link #checkable}, has against the change. */
+    /** Returns false if {@code second} names tests, and none of those that {@code first}, one of {@link #own}, has against the change. */
     boolean mayRepeatTests(BuildFailure first, BuildFailure second) {
         List<FailedTest> tests = listOwnTests(first);
         List<FailedTest> others = listNamedTests(second);
@@ -125,18 +95,17 @@ final class CountedFailures {
     }
 
     private List<BuildFailure> selectOwnFailures() {
-        List<BuildFailure> matching = omitted != null
-                ? candidates.ownFailures.stream().filter(this::isUnrefuted).toList()
-                : VerdictRules.findMatchingFailures(getChange()).stream()
-                        .map(failure -> BuildFailure.of(failure.build()))
-                        .toList();
-        return candidates.ownFailures.stream()
-                .filter(failure -> matching.contains(failure)
-                        || (matching.stream().anyMatch(failure::hasCommonFailedTarget) && !includesSuspect(failure)))
+        if (omitted != null) {
+            return candidates.ownFailures.stream().filter(this::isUnrefuted).toList();
+        }
+        return VerdictRules.findMatchingFailures(getChange()).stream()
+                .map(MatchingFailure::build)
+                .filter(BuildFailure::hasFailedCommand)
+                .map(BuildFailure::of)
                 .toList();
     }
 
-    /** Returns the failed tests of {@code failure}, one of {@link #unrefuted}, that its command had to count and whose targets have no other suspect. */
+    /** Returns the failed tests of {@code failure}, one of {@link #own}, that its command had to count and whose targets have no other suspect. */
     private Stream<FailedTest> streamUnexplainedTests(BuildFailure failure) {
         List<FailedTest> tests = listNamedTests(failure);
         if (tests.isEmpty()) {
@@ -168,9 +137,12 @@ final class CountedFailures {
                         .toList();
     }
 
-    /** Without a matching failure, the failed target is still open. */
-    private boolean mayRepeatOwnFailure(BuildFailure failure) {
-        return own.isEmpty() || own.contains(failure);
+    /** Returns whether a dependency that is still open may explain {@code failure}, a dependent's, on each of its targets. */
+    private boolean awaitsDependency(BuildFailure failure) {
+        PendingChange change = getChange();
+        return omitted == null
+                && change.hasDependencies()
+                && failure.namedTargets().stream().allMatch(change::hasDependencyOn);
     }
 
     private boolean isUnrefuted(BuildFailure failure) {

@@ -1,6 +1,7 @@
 package io.mergeq.planner.verdict;
 
 import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.BuildId;
 import io.mergeq.core.state.AttributionView;
 import io.mergeq.core.state.Build;
 import io.mergeq.core.state.BuildFailure;
@@ -22,20 +23,25 @@ import org.jspecify.annotations.Nullable;
  * <p>A busy queue cannot afford the third build, for which all dependents would wait. If builds from just before and just after the
  * failure have passed, the farm was working, and the second failure may be funded before the check or be a dependent's.
  *
- * <p>Failures that name tests must have one in common. A flaky test needs as many more as {@link FlakeRule} says.
+ * <p>The assumptions of both failed builds must have held, and a check must have passed on a target of each. Failures that name
+ * tests must have one in common. A flaky test needs as many more as {@link FlakeRule} says.
  *
  * <p>With required jobs, both failures and the check are of one job. Several checks may each build a part of the failed targets.
  */
 final class EvidenceAccount {
-    /** With this many failures, two of them need not name a common target. */
+    /** With this many checked failures, two of them need not name a common target. */
     private static final int FAILURES_WITHOUT_COMMON_TARGET = 4;
 
     // The least time for which a build must keep timing out if only its parts have passed checks.
     private static final long MIN_TIMEOUT_SPAN_MS = 120_000;
     private static final int TIMEOUTS_PER_SPAN = 3;
 
-    /** Complete evidence: a failure, its checks, and the failed or lost builds that repeat it. */
-    record Evidence(Baseline baseline, List<BuildFailure> repetitions) {}
+    /**
+     * Complete evidence: a failure, its checks, and the failed or lost builds that repeat it.
+     *
+     * @param furtherChecks those of a repetition on other targets
+     */
+    record Evidence(Baseline baseline, List<BuildFailure> repetitions, List<BuildId> furtherChecks) {}
 
     final CountedFailures failures;
     final WorkerTrust trust;
@@ -69,7 +75,7 @@ final class EvidenceAccount {
     /** Once a single check covers a timeout, the checks of its parts no longer suggest that the mainline has it too. */
     List<Baseline> listBaselines(Function<BuildFailure, List<AttributionCheck>> checks) {
         List<Baseline> baselines = new ArrayList<>();
-        for (BuildFailure failure : failures.checkable) {
+        for (BuildFailure failure : failures.own) {
             if (!queue.getAttribution().hasMainlineFaultOn(failure.getTargets())) {
                 baselines.addAll(Baseline.listBaselines(failure, checks.apply(failure)));
             }
@@ -87,37 +93,78 @@ final class EvidenceAccount {
                 .filter(baseline ->
                         !mayBeTransientTimeout(baseline) && !flakes.mayBeFlake(baseline.failure(), failures))
                 .sorted(Comparator.comparing(Baseline::isSplitTimeout))
-                .flatMap(baseline ->
-                        findRepetition(baseline).map(second -> new Evidence(baseline, List.of(second))).stream())
+                .flatMap(baseline -> findRepetition(baseline, baselines)
+                        .map(second -> new Evidence(
+                                baseline,
+                                List.of(second),
+                                isCheckedWith(baseline, second)
+                                        ? List.of()
+                                        : findBaseline(second, baselines)
+                                                .orElseThrow()
+                                                .listCheckIds()))
+                        .stream())
                 .findFirst()
                 .orElse(null);
     }
 
-    /** Returns the change's failures that were funded after the checks of {@code baseline}, on any worker. */
-    Stream<BuildFailure> streamLaterFailures(Baseline baseline) {
+    /** Returns the change's failures that were funded after the checks of {@code baseline}, one of {@code baselines}, on any worker. */
+    Stream<BuildFailure> streamLaterFailures(Baseline baseline, List<Baseline> baselines) {
         BuildFailure first = baseline.failure();
-        boolean needsCommonTarget = failures.own.size() < FAILURES_WITHOUT_COMMON_TARGET;
+        boolean needsCommonTarget = baselines.stream()
+                        .map(other -> other.failure().getId())
+                        .distinct()
+                        .count()
+                < FAILURES_WITHOUT_COMMON_TARGET;
         return failures.own.stream()
                 .filter(failure -> baseline.precedesBuild(failure.build()) && failure.hasSameJob(first))
                 .filter(failure -> !needsCommonTarget
-                        || (failure.hasCommonFailedTarget(first) && failures.mayRepeatTests(first, failure)));
+                        || (failure.hasCommonFailedTarget(first) && failures.mayRepeatTests(first, failure)))
+                .filter(failure -> excludesMainline(baseline, failure, baselines));
     }
 
     boolean wasFarmWorking(BuildFailure failure) {
         return passes.wasFarmWorkingAt(failure.getJob(), failure.getStartedAtMs(), isForecast);
     }
 
-    private Optional<BuildFailure> findRepetition(Baseline baseline) {
+    private Optional<BuildFailure> findRepetition(Baseline baseline, List<Baseline> baselines) {
         BuildFailure first = baseline.failure();
         Predicate<BuildFailure> isTrusted = second -> trust.ranOnTrustedWorker(second, baseline);
         Optional<BuildFailure> later =
-                streamLaterFailures(baseline).filter(isTrusted).findFirst();
+                streamLaterFailures(baseline, baselines).filter(isTrusted).findFirst();
         if (later.isPresent() || !wasFarmWorking(first) || (!isForecast && hasLongerRunningRetry(first))) {
             return later;
         }
-        return failures.streamRepetitions(first)
-                .filter(second -> isIndependentRepetition(baseline, second))
+        return failures.streamRepetitions()
+                .filter(second -> failures.mayRepeatTests(first, second)
+                        && isIndependentRepetition(baseline, second)
+                        && excludesMainline(baseline, second, baselines))
                 .filter(isTrusted)
+                .findFirst();
+    }
+
+    /** Returns whether the mainline has no fault on the targets of {@code second}, and has passed those on which it repeats a failure. */
+    private boolean excludesMainline(Baseline baseline, BuildFailure second, List<Baseline> baselines) {
+        return !queue.getAttribution().hasMainlineFaultOn(second.getTargets())
+                && (isCheckedWith(baseline, second)
+                        || findBaseline(second, baselines).isPresent());
+    }
+
+    /** Returns whether the checks of {@code baseline} have built a target that {@code second} names, or else each of the change's that it ran. */
+    private boolean isCheckedWith(Baseline baseline, BuildFailure second) {
+        if (!second.namedTargets().isEmpty()) {
+            return second.namedTargets().stream().anyMatch(baseline::coversTarget);
+        }
+        return failures
+                .getChange()
+                .getSpec()
+                .getSharedTargets(second.build().getHead().getSpec())
+                .stream()
+                .allMatch(baseline::coversTarget);
+    }
+
+    private static Optional<Baseline> findBaseline(BuildFailure failure, List<Baseline> baselines) {
+        return baselines.stream()
+                .filter(baseline -> baseline.failure().equals(failure))
                 .findFirst();
     }
 

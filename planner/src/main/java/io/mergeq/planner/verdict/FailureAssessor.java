@@ -82,9 +82,9 @@ public final class FailureAssessor {
     /** Returns the latest failure of {@code change} if flakes may explain all of them, and otherwise null. */
     public @Nullable BuildFailure findPossibleFlake(PendingChange change) {
         CountedFailures failures = CountedFailures.selectActual(new ChangeFailures(queue, change), List.of());
-        return !failures.unrefuted.isEmpty()
-                        && failures.unrefuted.stream().allMatch(failure -> flakes.mayBeFlake(failure, failures))
-                ? failures.unrefuted.get(failures.unrefuted.size() - 1)
+        return !failures.own.isEmpty()
+                        && failures.own.stream().allMatch(failure -> flakes.mayBeFlake(failure, failures))
+                ? failures.own.get(failures.own.size() - 1)
                 : null;
     }
 
@@ -92,7 +92,7 @@ public final class FailureAssessor {
     public List<BuildId> listNeededChecks(PendingChange change) {
         Collection<AttributionCheck> checks = queue.getAttribution().listPassedChecks(change);
         return Failures.listFailures(change).stream()
-                .filter(failure -> !CountedFailures.isRefuted(failure, List.of()))
+                .filter(failure -> !failure.isRefuted())
                 .flatMap(failure ->
                         Baseline.listBaselines(failure, checks).stream().limit(1))
                 .flatMap(baseline -> baseline.listCheckIds().stream())

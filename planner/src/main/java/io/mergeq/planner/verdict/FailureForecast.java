@@ -22,9 +22,6 @@ public final class FailureForecast {
     /** The test that the change is expected to fail, and that only a failure of the same test repeats. */
     private final @Nullable FailedTest expectedTest;
 
-    /** Whether a finished build with the change has failed {@link #expectedTest}. */
-    private final boolean hasExpectedTestFailed;
-
     FailureForecast(
             QueueView queue,
             PassHistory passes,
@@ -36,11 +33,6 @@ public final class FailureForecast {
         this.flakes = flakes;
         this.candidates = candidates;
         this.expectedTest = expectedTest;
-        this.hasExpectedTestFailed = expectedTest != null
-                && candidates
-                        .streamFailures()
-                        .flatMap(failure -> failure.build().getRecord().getTestResults().failedTests().stream())
-                        .anyMatch(expectedTest::isSameTest);
     }
 
     /**
@@ -56,20 +48,24 @@ public final class FailureForecast {
         CountedFailures failures = CountedFailures.selectOnPath(candidates, omitted);
         if (failures.hasMergeFailure()) {
             return 0;
-        } else if (failures.unrefuted.isEmpty()) {
-            boolean isRepeated = expectedTest == null
-                    ? failures.streamRepetitions().findAny().isPresent()
-                    : hasExpectedTestFailed;
+        } else if (failures.own.isEmpty()) {
+            boolean isRepeated = failures.streamRepetitions().anyMatch(this::hasExpectedTest);
             return isRepeated || expectsRepetition ? 1 : 2;
         } else if (expectsRepetition) {
             return 0;
         }
         EvidenceAccount account = new EvidenceAccount(queue, passes, flakes, failures, /* isForecast= */ true);
         List<Baseline> baselines = account.listBaselines(/* includesRunning= */ true);
-        if (baselines.isEmpty() && failures.unrefuted.stream().anyMatch(account::wasFarmWorking)) {
+        if (baselines.isEmpty() && failures.own.stream().anyMatch(account::wasFarmWorking)) {
             baselines = account.listBaselines(failure -> List.of(createNextCheck(failure)));
         }
         return baselines.isEmpty() || account.findEvidence(baselines) != null ? 0 : 1;
+    }
+
+    private boolean hasExpectedTest(BuildFailure failure) {
+        return expectedTest == null
+                || failure.build().getRecord().getTestResults().failedTests().stream()
+                        .anyMatch(expectedTest::isSameTest);
     }
 
     /** Returns the check that the leader is about to fund for {@code failure}. */

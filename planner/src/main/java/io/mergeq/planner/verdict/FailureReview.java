@@ -11,6 +11,7 @@ import io.mergeq.core.state.FailureConfirmation;
 import io.mergeq.core.state.MatchingFailure;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.VerdictRules;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -72,7 +73,7 @@ final class FailureReview implements FailureConfirmation {
             return null;
         }
         List<Baseline> baselines = account.listBaselines(/* includesRunning= */ true);
-        if (baselines.isEmpty() || baselines.stream().anyMatch(this::isAwaitingResult)) {
+        if (baselines.isEmpty() || baselines.stream().anyMatch(baseline -> isAwaitingResult(baseline, baselines))) {
             return null;
         }
         String job = getLatestJob();
@@ -109,7 +110,10 @@ final class FailureReview implements FailureConfirmation {
         }
         FailureReason reason = losses.isEmpty() ? FailureReason.BUILD_FAILED : FailureReason.BUILDS_LOST;
         if (evidence != null) {
-            return awaitPrerequisitesOr(createConfirmation(deciding.build(), evidence), reason, deciding.target());
+            MatchingFailure cited = losses.isEmpty()
+                    ? selectCitedFailure(deciding, evidence.baseline().failure())
+                    : deciding;
+            return awaitPrerequisitesOr(createConfirmation(cited.build(), evidence), reason, cited.target());
         }
         // An urgent change delays the changes that it has passed, so it moves back at once. A fix of the mainline stays
         // ahead.
@@ -117,6 +121,18 @@ final class FailureReview implements FailureConfirmation {
                 && !queue.getAttribution()
                         .hasMainlineFaultOn(BuildFailure.of(deciding.build()).getTargets());
         return mayMoveBack ? awaitPrerequisitesOr(null, reason, deciding.target()) : null;
+    }
+
+    /** The verdict names the failed target of one build. That is the {@code latest}, unless it has another cause than {@code checked}. */
+    private MatchingFailure selectCitedFailure(MatchingFailure latest, BuildFailure checked) {
+        BuildFailure failure = BuildFailure.of(latest.build());
+        return failure.hasCommonFailedTarget(checked)
+                        && !queue.getAttribution().hasMainlineFaultOn(failure.getTargets())
+                ? latest
+                : VerdictRules.findMatchingFailures(change).stream()
+                        .filter(other -> other.build() == checked.build())
+                        .findFirst()
+                        .orElseThrow();
     }
 
     /** Returns {@code decision} unless a missing earlier change may explain the failure. */
@@ -146,18 +162,22 @@ final class FailureReview implements FailureConfirmation {
         return new FailureDecision.Confirm(
                 deciding.getId(),
                 supportingBuilds,
-                found.baseline().listCheckIds(),
+                Stream.concat(found.baseline().listCheckIds().stream(), found.furtherChecks().stream())
+                        .distinct()
+                        .toList(),
                 mayBeSlowdown() ? OVERSIZED_BUILD_HINT : null);
     }
 
-    private boolean isAwaitingResult(Baseline baseline) {
+    private boolean isAwaitingResult(Baseline baseline, List<Baseline> baselines) {
         return change.getRunningBuilds().stream().anyMatch(baseline::precedesBuild)
                 || (baseline.isRunning(queue.getAttribution())
-                        && account.streamLaterFailures(baseline).findAny().isPresent());
+                        && account.streamLaterFailures(baseline, baselines)
+                                .findAny()
+                                .isPresent());
     }
 
     private @Nullable String getLatestJob() {
-        List<BuildFailure> failures = account.failures.unrefuted;
+        List<BuildFailure> failures = account.failures.own;
         return failures.get(failures.size() - 1).getJob();
     }
 

@@ -46,6 +46,10 @@ final class FlakeRates {
             this.runCount = runCount;
         }
 
+        double estimateRate() {
+            return Math.min(MAX_FLAKY_RATE, computeUpperBound(flakeCount, runCount));
+        }
+
         void addRun(boolean isFlake) {
             double retainedShare = runCount < WINDOW_RUN_COUNT ? 1 : 1 - 1.0 / WINDOW_RUN_COUNT;
             runCount = retainedShare * runCount + 1;
@@ -67,12 +71,22 @@ final class FlakeRates {
     double estimateKnownRate(FailedTest test) {
         TargetCounts target = targets.get(test.target());
         TestCounts counts = target == null ? null : target.flakyTests.get(test.name());
-        return counts == null ? 0 : Math.min(MAX_FLAKY_RATE, computeUpperBound(counts.flakeCount, counts.runCount));
+        return counts == null ? 0 : counts.estimateRate();
     }
 
     /** Returns the rate that {@code test} may have although it has not flaked yet. */
     double estimateUnknownRate(FailedTest test) {
         return Math.min(MAX_UNKNOWN_RATE, computeUpperBound(0, countRuns(test)));
+    }
+
+    /** Returns the rate at which any test of the target {@code name} may flake, whether it has done so before or not. */
+    double estimateTargetRate(String name) {
+        TargetCounts target = targets.get(name);
+        double passRate = 1 - MAX_UNKNOWN_RATE;
+        for (TestCounts counts : target == null ? List.<TestCounts>of() : target.flakyTests.values()) {
+            passRate *= 1 - counts.estimateRate();
+        }
+        return 1 - passRate;
     }
 
     boolean hasFewRuns(FailedTest test) {

@@ -43,7 +43,9 @@ public final class FlakeRule {
         return !tests.isEmpty()
                 && BuildFailure.hasFailedCommand(failure.build())
                 && failures.own.size() < MAX_FAILURE_COUNT
-                && tests.stream().allMatch(test -> computeFlakeProbability(test, failures) > MAX_ERROR_PROBABILITY);
+                && tests.stream()
+                        .allMatch(test -> computeFlakeProbability(test, failures) > MAX_ERROR_PROBABILITY
+                                && computeTargetFlakeProbability(test.target(), failures) > MAX_ERROR_PROBABILITY);
     }
 
     /** Returns at most how often flakes fail a build as they would have failed {@code build}, or 0 if it has another cause. */
@@ -84,10 +86,7 @@ public final class FlakeRule {
                     && failureCount + failures.countDependentRuns(test).failureCount() < 2;
             return needsRepetition ? 1 : 0;
         }
-        long passCount = failures.getChange().getConclusiveBuilds().stream()
-                .map(Build::getRecord)
-                .filter(build -> hasPassedOn(build, test.target()))
-                .count();
+        long passCount = countPasses(failures.getChange(), test.target());
         if (passCount > 0 && isQueueShort() && rates.hasFewRuns(test)) {
             rate = Math.max(rate, MIXED_RESULTS_RATE);
         }
@@ -98,6 +97,26 @@ public final class FlakeRule {
         // On a busy target, the dependents that would wait for further builds have already run the test many times.
         ChangeFailures.TestRuns others = failures.countDependentRuns(test);
         return computeBinomialTail(failureCount + others.failureCount(), passCount + others.passCount(), rate);
+    }
+
+    /** Counts the failures of all tests of {@code target} together, because the name of a test may differ in each build. */
+    private double computeTargetFlakeProbability(String target, CountedFailures failures) {
+        long failureCount = failures.own.stream()
+                .filter(failure -> listCauses(failure.build().getRecord()).stream()
+                        .anyMatch(test -> test.target().equals(target)))
+                .count();
+        long passCount = countPasses(failures.getChange(), target);
+        return computeBinomialTail(
+                failureCount,
+                passCount,
+                Math.max(rates.estimateTargetRate(target), passCount > 0 ? MIXED_RESULTS_RATE : 0));
+    }
+
+    private static long countPasses(PendingChange change, String target) {
+        return change.getConclusiveBuilds().stream()
+                .map(Build::getRecord)
+                .filter(build -> hasPassedOn(build, target))
+                .count();
     }
 
     private boolean hasFailedFlakyTest(CountedFailures failures) {

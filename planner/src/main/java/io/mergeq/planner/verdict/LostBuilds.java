@@ -75,7 +75,7 @@ public final class LostBuilds {
         Baseline earliest = Collections.min(
                 baselines,
                 Comparator.comparingLong(baseline -> baseline.getLastCheck().passedAtMs()));
-        return new EvidenceAccount.Evidence(earliest, losses);
+        return new EvidenceAccount.Evidence(earliest, losses, List.of());
     }
 
     /** Only the workers of {@code job} count, because no other worker can lose it. */

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailureAssessorTest {
     private static final SessionId SESSION = new SessionId("worker");
@@ -56,10 +57,67 @@ class FailureAssessorTest {
     }
 
     @Test
-    void failureWithoutADependencyThatLandsIsASecondFailure() {
+    void failureWithoutADependencyThatLandsIsNoSecondFailure() {
         finishBuilds(BuildResult.FAILED, fundBuild(BuildKind.SPECULATIVE, "dependency"));
 
-        assertThat(countMissingFailures()).isEqualTo(1);
+        assertThat(countMissingFailures()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failureWithoutAPrerequisiteDoesNotConfirmAFlake(boolean namesTest) {
+        lengthenQueue("t");
+        FailedTest test = new FailedTest("t", namesTest ? "first" : "", "expected 1");
+        failTest(fundBuild(BuildKind.SPECULATIVE), test);
+        finishBuilds(BuildResult.PASSED, fundCheck());
+        failTest(fundBuild(BuildKind.SPECULATIVE, "dependency"), test);
+        finishBuilds(
+                BuildResult.PASSED,
+                applyFunding(new Command.FundBuild(new ChangeId("dependency"), BuildKind.SPECULATIVE, List.of())));
+
+        assertThat(isConfirmed()).isFalse();
+
+        failTest(fundBuild(BuildKind.SPECULATIVE), test);
+
+        assertThat(isConfirmed()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"u", ""})
+    void failuresOnAnotherTargetRepeatOneOnlyAfterTheirOwnCheck(String otherTarget) {
+        applyCommand(new Command.CancelChange(new ChangeId("dependency"), "author", true));
+        applyCommand(new Command.CancelChange(new ChangeId("head"), "author", true));
+        submitChange("wide", "t", "u");
+        Command funding = new Command.FundBuild(new ChangeId("wide"), BuildKind.SPECULATIVE, List.of());
+        BuildReport otherFailure =
+                new BuildReport(BuildResult.FAILED, otherTarget.isEmpty() ? List.of() : List.of(otherTarget), "");
+        finishBuilds(BuildResult.FAILED, applyFunding(funding));
+        finishBuilds(BuildResult.PASSED, fundCheck());
+        for (int index = 0; index < 4; index++) {
+            applyCommand(new Command.FinishBuild(applyFunding(funding), SESSION, otherFailure));
+        }
+
+        assertThat(assessor.getConfirmation(getChange("wide")).isConfirmed()).isFalse();
+
+        finishBuilds(
+                BuildResult.PASSED,
+                applyFunding(new AttributionCommand.FundCheck(
+                        Purpose.BASELINE, List.of("t", "u"), new ChangeId("wide"), SESSION)));
+        applyCommand(new Command.FinishBuild(applyFunding(funding), SESSION, otherFailure));
+
+        assertThat(assessor.getConfirmation(getChange("wide")).isConfirmed()).isTrue();
+    }
+
+    @Test
+    void testWhoseNameVariesNeedsNoMoreFailuresThanAKnownFlakyOne() {
+        applyCommand(new Command.CancelChange(new ChangeId("dependency"), "author", true));
+        int count = 0;
+        for (; count < 100 && !isConfirmed(); count++) {
+            failTest(fundBuild(BuildKind.SPECULATIVE), new FailedTest("t", "test[" + count + "]", ""));
+            finishBuilds(BuildResult.PASSED, fundCheck());
+        }
+
+        assertThat(count).isBetween(6, 11);
     }
 
     @Test
@@ -105,8 +163,8 @@ class FailureAssessorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"first,expected 1,true", "first,connection refused,false", "second,expected 1,false"})
-    void failureOfARefutedBuildRepeatsOnlyTheSameTestAndMessage(String name, String message, boolean expected) {
+    @CsvSource({"first,expected 1", "first,connection refused", "second,expected 1"})
+    void failureOfARefutedBuildIsNoRepetition(String name, String message) {
         lengthenQueue("t");
         BuildId refuted = fundBuild(BuildKind.SPECULATIVE);
         failTest(refuted, new FailedTest("t", name, message));
@@ -115,7 +173,7 @@ class FailureAssessorTest {
 
         failTest(fundBuild(BuildKind.SPECULATIVE), new FailedTest("t", "first", "expected 1"));
 
-        assertThat(isConfirmed()).isEqualTo(expected);
+        assertThat(isConfirmed()).isFalse();
     }
 
     @ParameterizedTest
@@ -300,8 +358,8 @@ class FailureAssessorTest {
         return queue.findPendingChange(new ChangeId(id));
     }
 
-    private void submitChange(String id, String target) {
-        ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", List.of(target), 1, null);
+    private void submitChange(String id, String... targets) {
+        ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", List.of(targets), 1, null);
         applyCommand(new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "author", id)));
     }
 
