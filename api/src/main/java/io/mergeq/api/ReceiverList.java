@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param coordinator the coordinator whose {@code notifications.yaml} this shows
  * @param fileError why that file is not in force
+ * @param cursor identifies the latest notification, for a request that discards no later one. Release 0.6 omits it
  */
 public record ReceiverList(
         String coordinator,
         List<Receiver> receivers,
-        @Nullable String fileError) {
+        @Nullable String fileError,
+        @Nullable String cursor) {
     /**
      * One receiver.
      *

@@ -26,12 +26,13 @@ public record ReceiverConfig(
     private static final int MIN_KEY_BYTES = 24;
     private static final Pattern QUEUE_NAME = Pattern.compile("[A-Za-z0-9][!-~&&[^*]]*");
 
-    /** A null {@code queue} concerns every queue. */
+    /** A null {@code queue} concerns the whole cluster, and passes every filter. */
     public boolean acceptsEvent(NotificationType type, @Nullable String queue) {
-        return events.contains(type)
-                && (queue == null
-                        || queues.isEmpty()
-                        || queues.stream().anyMatch(name -> queue.equals(name) || queue.startsWith(name + "/")));
+        return queue == null
+                || (events.contains(type)
+                        && (queues.isEmpty()
+                                || queues.stream()
+                                        .anyMatch(name -> queue.equals(name) || queue.startsWith(name + "/"))));
     }
 
     public Optional<byte[]> findSigningKey() {

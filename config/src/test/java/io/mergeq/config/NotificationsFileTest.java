@@ -29,6 +29,9 @@ class NotificationsFileTest {
         assertThat(receiver.acceptsEvent(NotificationType.CHANGE_FAILED, "default"))
                 .isFalse();
         assertThat(receiver.acceptsEvent(NotificationType.CHANGE_HELD, "tools")).isFalse();
+        assertThat(receiver.acceptsEvent(NotificationType.PROBLEM_BEGAN, "tools"))
+                .isFalse();
+        assertThat(receiver.acceptsEvent(NotificationType.PROBLEM_BEGAN, null)).isTrue();
         assertThat(receiver.findSigningKey().orElseThrow()).hasSize(24);
         assertThat(content.toString()).doesNotContain("hidden");
     }

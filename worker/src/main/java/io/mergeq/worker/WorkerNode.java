@@ -28,11 +28,15 @@ public final class WorkerNode implements AutoCloseable {
     private final Closer executorResources = Closer.create();
     private final CompletableFuture<Void> jobLimitReached = new CompletableFuture<>();
 
-    private WorkerNode(WorkerConfig config, Supplier<SessionId> sessionIds, Optional<JobLimits> jobLimits)
+    private WorkerNode(
+            WorkerConfig config,
+            Supplier<SessionId> sessionIds,
+            Optional<JobLimits> jobLimits,
+            boolean isReadOnlyVerified)
             throws IOException {
         this.activityLog = new ActivityLog(config.dataDirectory(), Clock.systemUTC(), loop);
         this.transport = new GrpcCoordinatorTransport(loop, config);
-        BuildExecutor executor = createExecutor(config);
+        BuildExecutor executor = createExecutor(config, isReadOnlyVerified);
         this.worker = new Worker(
                 config.name(),
                 config.slots(),
@@ -49,13 +53,13 @@ public final class WorkerNode implements AutoCloseable {
                         sessionIds));
     }
 
-    private BuildExecutor createExecutor(WorkerConfig config) throws IOException {
+    private BuildExecutor createExecutor(WorkerConfig config, boolean isReadOnlyVerified) throws IOException {
         if (config.build().isEmpty()) {
             return new SimulatedExecutor(loop);
         }
         List<ManagedChannel> channels = GrpcCoordinatorTransport.createChannels(config);
         LogUploader uploader = executorResources.register(new LogUploader(channels));
-        return executorResources.register(new CommandBuildExecutor(
+        CommandBuildExecutor executor = executorResources.register(new CommandBuildExecutor(
                 loop,
                 config.build().get(),
                 config.dataDirectory(),
@@ -63,6 +67,10 @@ public final class WorkerNode implements AutoCloseable {
                 uploader,
                 repository -> new SubmoduleClient(channels, repository),
                 !config.hasOnlyLocalCoordinators()));
+        if (!isReadOnlyVerified) {
+            executor.requireOwnPushCheck();
+        }
+        return executor;
     }
 
     /**
@@ -71,9 +79,9 @@ public final class WorkerNode implements AutoCloseable {
      */
     public static WorkerNode start(WorkerConfig config) throws IOException {
         Files.createDirectories(config.dataDirectory());
-        WorkerChecks.refusePushCredential(config);
+        boolean isReadOnlyVerified = WorkerChecks.verifyReadOnlyAccess(config);
         SessionFile sessionFile = new SessionFile(config.dataDirectory(), config.name());
-        WorkerNode node = new WorkerNode(config, sessionFile::createSessionId, Optional.empty());
+        WorkerNode node = new WorkerNode(config, sessionFile::createSessionId, Optional.empty(), isReadOnlyVerified);
         node.loop.execute(() -> {
             node.activityLog.recordWorkerStart(config.name(), config.slots());
             node.worker.start(sessionFile.findPreviousSession().stream().toList());
@@ -81,10 +89,11 @@ public final class WorkerNode implements AutoCloseable {
         return node;
     }
 
-    /** Starts the worker of a CI job, which has passed {@link WorkerChecks#checkJob}, with a configuration from {@link JobClaimClient}. */
-    public static WorkerNode startJob(WorkerConfig config, JobLimits limits) throws IOException {
-        WorkerNode node =
-                new WorkerNode(config, () -> JobClaimClient.getSessionId(config.token()), Optional.of(limits));
+    /** Starts the worker of a CI job, with the result of {@link WorkerChecks#checkJob} and a configuration from {@link JobClaimClient}. */
+    public static WorkerNode startJob(WorkerConfig config, JobLimits limits, boolean isReadOnlyVerified)
+            throws IOException {
+        WorkerNode node = new WorkerNode(
+                config, () -> JobClaimClient.getSessionId(config.token()), Optional.of(limits), isReadOnlyVerified);
         node.loop.execute(() -> {
             node.activityLog.recordWorkerStart(config.name(), config.slots());
             node.worker.startSingleSession();

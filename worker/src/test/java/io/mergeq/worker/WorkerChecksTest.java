@@ -1,5 +1,6 @@
 package io.mergeq.worker;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,8 @@ import io.mergeq.config.ConfigException;
 import io.mergeq.git.testing.GitHttpServer;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +51,7 @@ class WorkerChecksTest {
     }
 
     @Test
-    void doesNotStartWithoutAnAnswer() {
+    void reportsThatTheRemoteHasNotAnswered() {
         server.close();
 
         assertThatThrownBy(() -> checkCredential(Duration.ZERO))
@@ -64,6 +67,19 @@ class WorkerChecksTest {
 
         server.setPasswordRevoked(true);
         assertThatCode(() -> checkCredential(Duration.ZERO)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void startWaitsForNoHangingRemoteButStillRefusesAPushCredential() throws IOException {
+        assertThatThrownBy(() -> WorkerChecks.verifyReadOnlyAccess(url, false, Duration.ofMinutes(1)))
+                .isInstanceOf(ConfigException.class);
+
+        try (ServerSocket silentServer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            String silentUrl = "http://bot:secret@127.0.0.1:" + silentServer.getLocalPort() + "/main.git";
+
+            assertThat(WorkerChecks.verifyReadOnlyAccess(silentUrl, false, Duration.ofMillis(100)))
+                    .isFalse();
+        }
     }
 
     private void checkCredential(Duration timeout) throws IOException {

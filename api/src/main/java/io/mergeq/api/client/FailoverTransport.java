@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Retries a request on the coordinators in rotation, starting with the one that last answered. It is thread-safe.
@@ -153,6 +154,18 @@ final class FailoverTransport {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new ApiException(ErrorCode.UNAVAILABLE, "the request was interrupted");
+        }
+    }
+
+    /** Sends {@code request} with a query parameter, or without it if a coordinator of an earlier release does not know {@code name}. */
+    <T> T sendWithNewParameter(ApiRequest request, String name, @Nullable Object value, Class<T> responseType) {
+        try {
+            return sendRequest(request.withParameter(name, value), responseType);
+        } catch (ApiException e) {
+            if (!String.valueOf(e.getMessage()).startsWith(name + " is not a known query parameter")) {
+                throw e;
+            }
+            return sendRequest(request, responseType);
         }
     }
 }

@@ -1,6 +1,8 @@
 package io.mergeq.api.client;
 
+import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
+import io.mergeq.api.ErrorCode;
 import io.mergeq.api.ReceiverList;
 import io.mergeq.api.ReceiverTestResult;
 import io.mergeq.api.TextChecks;
@@ -27,7 +29,20 @@ public final class NotificationClient {
 
     /** Discards the undelivered notifications of {@code name}, and forgets the receiver if the file lacks it. */
     public ReceiverList discardNotifications(String name) {
-        return transport.sendRequest(ApiRequest.createPost(formatPath(name, "discard"), Map.of()), ReceiverList.class);
+        ApiRequest request = ApiRequest.createPost(formatPath(name, "discard"), Map.of());
+        ReceiverList before = listReceivers();
+        try {
+            return transport.sendWithNewParameter(request, "cursor", before.cursor(), ReceiverList.class);
+        } catch (ApiException e) {
+            if (e.getCode() != ErrorCode.NOT_FOUND
+                    || before.receivers().stream()
+                            .noneMatch(receiver -> receiver.name().equals(name)
+                                    && receiver.state() == ReceiverList.ReceiverState.MISSING)) {
+                throw e;
+            }
+            // An earlier attempt has removed it.
+            return listReceivers();
+        }
     }
 
     private static String formatPath(String name, String action) {

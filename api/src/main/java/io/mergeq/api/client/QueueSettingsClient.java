@@ -35,8 +35,10 @@ public final class QueueSettingsClient {
 
     /** Returns the new queue, once the coordinator has found its repository and branch. */
     public QueueDetail addQueue(AddQueueRequest request) {
-        return transport.sendRequest(
+        return transport.sendWithNewParameter(
                 new ApiRequest("POST", "/v1/queues", request, Duration.ofMillis(ApiLimits.MAX_WAIT_MS)),
+                "control_version",
+                client.forQueue(QueueNames.ALL).getQueueSummary().controlVersion(),
                 QueueDetail.class);
     }
 

@@ -199,7 +199,8 @@ final class Operations {
                     "addQueue",
                     "Add a queue (administrators only)",
                     AddQueueRequest.class,
-                    QueueDetail.class),
+                    QueueDetail.class,
+                    CONTROL_VERSION),
             createPost(
                     "/v1/queue/settings",
                     "updateQueue",
@@ -347,7 +348,11 @@ final class Operations {
                     "discardNotifications",
                     "Discard a receiver's undelivered notifications (administrators only)",
                     null,
-                    ReceiverList.class),
+                    ReceiverList.class,
+                    createQuery(
+                            "cursor",
+                            String.class,
+                            "The cursor of the list of receivers before the first attempt. With it, no attempt discards a later notification")),
             createGet("/v1/backup", "getBackup", "Download a backup (administrators only)", String.class)
                     .withMediaType("application/zip"),
             createGet("/healthz", "getHealth", "Read this coordinator's status", NodeStatus.class),

@@ -78,7 +78,7 @@ public final class JobCommand implements Callable<Integer> {
     }
 
     private int runJob(WorkerConfig config, String ticket, ProcessLock lock) throws IOException, InterruptedException {
-        WorkerChecks.checkJob(config);
+        boolean isReadOnlyVerified = WorkerChecks.checkJob(config);
         Optional<WorkerConfig> claimed = JobClaimClient.claimSession(config, ticket, url);
         if (claimed.isEmpty()) {
             LoggerFactory.getLogger(JobCommand.class)
@@ -86,7 +86,8 @@ public final class JobCommand implements Callable<Integer> {
             return ExitStatus.SUCCESS;
         }
         return runner.runNode(lock, () -> {
-            WorkerNode node = WorkerNode.startJob(claimed.get(), new JobLimits(idleTimeout, maxAge));
+            WorkerNode node =
+                    WorkerNode.startJob(claimed.get(), new JobLimits(idleTimeout, maxAge), isReadOnlyVerified);
             return new NodeRunner.RunningNode(node.getTermination(), node::close);
         });
     }

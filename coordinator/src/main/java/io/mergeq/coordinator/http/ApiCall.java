@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.eclipse.jetty.util.Fields;
 import org.eclipse.jetty.util.UrlEncoded;
@@ -44,9 +45,11 @@ final class ApiCall {
     private final boolean concernsChanges;
     private final Authenticator authenticator;
     private final RequestBodyReader bodyReader;
+    private final WaitLimit waits;
     private volatile @Nullable Caller user;
 
-    ApiCall(Context context, Authenticator authenticator, RequestBodyReader bodyReader) {
+    ApiCall(Context context, Authenticator authenticator, RequestBodyReader bodyReader, WaitLimit waits) {
+        this.waits = waits;
         this.context = context;
         this.isWrite = context.method().equals(HandlerType.POST);
         this.concernsChanges = CHANGE_PATH_PREFIXES.stream().anyMatch(context.path()::startsWith);
@@ -109,16 +112,43 @@ final class ApiCall {
     }
 
     <T> T readBody(Class<T> type) {
-        return bodyReader.readBody(context, type);
+        return receiveBody(() -> bodyReader.readBody(context, type));
     }
 
     byte[] readRawBody() {
-        return bodyReader.readRawBody(context);
+        return receiveBody(() -> bodyReader.readRawBody(context));
     }
 
     /** Refuses a body other than an empty object, so that no field is ignored. */
     void requireNoFields() {
-        bodyReader.requireNoFields(context);
+        receiveBody(() -> {
+            bodyReader.requireNoFields(context);
+            return true;
+        });
+    }
+
+    /** Runs {@code action}, which blocks until the remote of {@code repository} answers. */
+    void waitForRepository(String repository, Runnable action) {
+        waits.runAction(
+                "repository " + repository,
+                () -> {
+                    action.run();
+                    return true;
+                },
+                () -> new ApiException(ErrorCode.IN_PROGRESS, "earlier requests are still waiting for the repository"));
+    }
+
+    private <T> T receiveBody(Supplier<T> reader) {
+        long length = context.req().getContentLengthLong();
+        return user == null || (length >= 0 && length <= BodyPreloader.MAX_BODY_BYTES)
+                ? reader.get()
+                : waits.runAction(
+                        "user " + getUserName(),
+                        reader,
+                        () -> new ApiException(
+                                ErrorCode.OVERLOADED,
+                                "the coordinator is at its limit of incomplete uploads, of which one user may have "
+                                        + WaitLimit.MAX_COUNT_PER_SOURCE));
     }
 
     /** Returns the path parameter {@code id}. */

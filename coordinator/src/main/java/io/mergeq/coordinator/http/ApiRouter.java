@@ -24,6 +24,7 @@ final class ApiRouter {
     private final RequestLimit writes = new RequestLimit(ApiLimits.MAX_REQUESTS_IN_FLIGHT, "writes");
     private final RequestLimit blockingReads = new RequestLimit(ApiLimits.MAX_REQUESTS_IN_FLIGHT, "requests");
     private final RequestLimit anonymousRequests = new RequestLimit(MAX_ANONYMOUS_REQUESTS, "anonymous requests");
+    private final WaitLimit waits = new WaitLimit();
     private Runnable changeRouteCheck = () -> {};
 
     /** Serves one route. */
@@ -80,7 +81,7 @@ final class ApiRouter {
     /** Like {@link #addPost}, for the only routes that the role {@code reporter} may use. */
     void addUpload(String path, Handler handler, String... parameterNames) {
         routes.post(path, context -> {
-            ApiCall call = new ApiCall(context, authenticator, bodyReader);
+            ApiCall call = new ApiCall(context, authenticator, bodyReader, waits);
             call.authenticateUser();
             serveRequest(context, call, handler, writes, parameterNames);
         });
@@ -92,7 +93,8 @@ final class ApiRouter {
             anonymousRequests.acquirePermit();
             try {
                 RequestBodyReader smallBodyReader = new RequestBodyReader(MAX_ANONYMOUS_BODY_BYTES, 0);
-                Responses.writeJson(context, handler.handleCall(new ApiCall(context, authenticator, smallBodyReader)));
+                Responses.writeJson(
+                        context, handler.handleCall(new ApiCall(context, authenticator, smallBodyReader, waits)));
             } finally {
                 anonymousRequests.releasePermit();
             }
@@ -108,7 +110,7 @@ final class ApiRouter {
     }
 
     private ApiCall authenticateCall(Context context) {
-        ApiCall call = new ApiCall(context, authenticator, bodyReader);
+        ApiCall call = new ApiCall(context, authenticator, bodyReader, waits);
         call.authenticateUser();
         if (call.isReporter()) {
             throw new ApiException(

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a small request body before the request gets a thread and a permit, so that a stalled upload holds neither. */
 final class BodyPreloader extends EagerContentHandler {
-    private static final int MAX_BODY_BYTES = 32 << 10;
+    static final int MAX_BODY_BYTES = 32 << 10;
 
     BodyPreloader() {
         super(new RetainedContentLoaderFactory(MAX_BODY_BYTES, /* framingOverhead= */ -1, /* reject= */ false));

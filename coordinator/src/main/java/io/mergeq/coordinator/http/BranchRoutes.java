@@ -19,6 +19,7 @@ import io.mergeq.coordinator.submission.PendingChangeLimit;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.QueueSettings;
 import io.mergeq.git.revert.RevertRefusedException;
 import io.mergeq.git.submission.BranchRequest;
 import io.mergeq.git.submission.InvalidBranchException;
@@ -107,10 +108,32 @@ record BranchRoutes(
             if (e.getCode() != ErrorCode.NOT_FOUND || name.indexOf('/') < 1) {
                 throw e;
             }
-            access.openQueue(call, new QueueName(name.substring(0, name.indexOf('/'))), Level.SUBMIT);
-            queues.discoverQueue(new QueueName(name));
+            int index = name.indexOf('/');
+            QueueSettings pattern = access.openQueue(call, new QueueName(name.substring(0, index)), Level.SUBMIT)
+                    .settings();
+            if (pattern.isPattern()) {
+                QueueDirectory.requireSupportedBranch(pattern.branch().replace("*", name.substring(index + 1)));
+                call.waitForRepository(pattern.repository(), () -> discoverQueue(new QueueName(name)));
+            }
             return access.openBranchQueue(call, Level.SUBMIT);
         }
+    }
+
+    /** A repository that cannot be read is the operator's error in {@code queue add}, but an outage here. */
+    private void discoverQueue(QueueName name) {
+        try {
+            queues.discoverQueue(name);
+        } catch (ApiException e) {
+            throw "repository".equals(e.getError().field()) ? createOutageError(e) : e;
+        }
+    }
+
+    private static ApiException createOutageError(Throwable cause) {
+        return new ApiException(new ApiError(
+                ErrorCode.UNAVAILABLE,
+                "the repository is unavailable: " + cause.getMessage(),
+                null,
+                REPOSITORY_RETRY_AFTER_MS));
     }
 
     private static Throwable convertFailure(Throwable error) {
@@ -126,12 +149,6 @@ record BranchRoutes(
         if (error instanceof RevertRefusedException) {
             return new ApiException(ErrorCode.REVERT_REFUSED, String.valueOf(error.getMessage()));
         }
-        return error instanceof IOException || error instanceof CodeHostException
-                ? new ApiException(new ApiError(
-                        ErrorCode.UNAVAILABLE,
-                        "the repository is unavailable: " + error.getMessage(),
-                        null,
-                        REPOSITORY_RETRY_AFTER_MS))
-                : error;
+        return error instanceof IOException || error instanceof CodeHostException ? createOutageError(error) : error;
     }
 }

@@ -44,7 +44,7 @@ record QueueSettingsRoutes(
                         QueueMonitor.CONTENT_TYPE,
                         () -> QueueMetrics.formatMetrics(listQueues(call).queues(), System.currentTimeMillis())),
                 "queue");
-        router.addPost("/v1/queues", this::addQueue);
+        router.addPost("/v1/queues", this::addQueue, "control_version");
         router.addPost("/v1/queue/settings", this::updateQueue, "queue", "control_version");
         router.addPost("/v1/queue/remove", this::removeQueue, "queue", "control_version");
     }
@@ -83,8 +83,8 @@ record QueueSettingsRoutes(
                     ErrorCode.PERMISSION_DENIED,
                     "user " + call.getUserName() + " is no administrator of the repository " + settings.repository());
         }
-        // If another request adds the name meanwhile, this version makes the command stale.
-        long version = service.readState(QueueView::getControlVersion).join();
+        // If another request adds or removes the name meanwhile, this version makes the command stale.
+        long version = ControlRoutes.readVersion(call, service, /* isSafeToDelay= */ true);
         Optional<QueueSettings> existing = service.readState(queue ->
                         Optional.ofNullable(queue.getCluster().findQueue(name)).map(QueueView::getSettings))
                 .join();

@@ -14,7 +14,7 @@ record ReceiverRoutes(QueueService service, ReceiverAdministration receivers) {
     void registerRoutes(ApiRouter router) {
         router.addGet("/v1/receivers", this::listReceivers);
         router.addPost("/v1/receivers/{name}/test", this::testReceiver);
-        router.addPost("/v1/receivers/{name}/discard", this::discardNotifications);
+        router.addPost("/v1/receivers/{name}/discard", this::discardNotifications, "cursor");
     }
 
     private ReceiverList listReceivers(ApiCall call) {
@@ -32,7 +32,7 @@ record ReceiverRoutes(QueueService service, ReceiverAdministration receivers) {
         call.requireAdministrator("discard notifications");
         call.requireNoFields();
         String name = call.getIdParameter("name");
-        Commands.commitCommand(service, receivers.createDiscardCommand(name));
+        Commands.commitCommand(service, receivers.createDiscardCommand(name, call.findParameter("cursor")));
         LOGGER.warn("User {} discarded the undelivered notifications of receiver {}", call.getUserName(), name);
         return receivers.listReceivers();
     }

@@ -14,10 +14,15 @@ import io.mergeq.core.model.NotificationCursor;
 import io.mergeq.core.state.NotificationState;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What an administrator can do with the receivers, on any coordinator. The methods block, and are thread-safe. */
 public final class ReceiverAdministration {
+    private static final Pattern CURSOR = Pattern.compile("(\\d{1,18})\\.(\\d{1,18})\\.(\\d{1,18})");
+
     private final String nodeId;
     private final NotificationsFile file;
     private final NotificationFactory factory;
@@ -45,7 +50,9 @@ public final class ReceiverAdministration {
         return new ReceiverList(
                 nodeId,
                 Stream.concat(configured, missing).toList(),
-                content.error().orElse(null));
+                content.error().orElse(null),
+                readEpoch() + "." + factory.service().getHistory().getLastEventSequence() + "."
+                        + state.lastProblemNumber());
     }
 
     /** Sends one notification from this coordinator, whatever the receiver's filters and backlog are. */
@@ -64,15 +71,36 @@ public final class ReceiverAdministration {
         }
     }
 
-    /** Returns the command that skips the backlog of {@code name}, or that deletes its cursor if the file lacks the receiver. */
-    public Command createDiscardCommand(String name) {
+    /** Returns the command that skips the backlog of {@code name} up to {@link ReceiverList#cursor}, or that removes a receiver which the file lacks. */
+    public Command createDiscardCommand(String name, @Nullable String cursor) {
         NotificationState state = Notifier.readState(factory.service());
         if (requireValidFile().findReceiver(name).isPresent()) {
-            return new Command.AdvanceReceiver(Notifier.createEndCursor(factory.service(), state, name));
+            NotificationCursor end = Notifier.createEndCursor(factory.service(), state, name);
+            return new Command.AdvanceReceiver(cursor == null ? end : parseCursor(cursor, end));
         } else if (state.findCursor(name).isPresent()) {
             return new Command.RemoveReceiver(name);
         }
         throw createUnknownError(name);
+    }
+
+    /** A restore or a recovery starts another epoch, which reuses the numbers of lost events. */
+    private NotificationCursor parseCursor(String text, NotificationCursor end) {
+        Matcher matcher = CURSOR.matcher(text);
+        if (matcher.matches() && Long.parseLong(matcher.group(1)) == readEpoch()) {
+            NotificationCursor cursor = new NotificationCursor(
+                    end.receiver(), Long.parseLong(matcher.group(2)), Long.parseLong(matcher.group(3)));
+            if (end.advanceTo(cursor).equals(end)) {
+                return cursor;
+            }
+        }
+        throw ApiException.forField(
+                "cursor", "must be a value of GET /v1/receivers since the last restore, got '" + text + "'");
+    }
+
+    private long readEpoch() {
+        return factory.service()
+                .readState(queue -> queue.getCluster().getEpoch())
+                .join();
     }
 
     private NotificationsFile.Content requireValidFile() {

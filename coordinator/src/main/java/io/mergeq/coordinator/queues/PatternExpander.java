@@ -46,10 +46,7 @@ final class PatternExpander {
             for (String branch : listing.listBranches()) {
                 String match = pattern.settings().matchBranch(branch);
                 boolean isDefault = listing.isDefaultBranch(branch);
-                if (match == null
-                        || !QueueDefinitions.isSupportedBranch(branch)
-                        || (isDefault && usedBranches.contains(""))
-                        || !usedBranches.add(branch)) {
+                if (match == null || !isEligibleBranch(branch, usedBranches, listing) || !usedBranches.add(branch)) {
                     continue;
                 }
                 if (++childCount > MAX_QUEUES_PER_PATTERN) {
@@ -68,6 +65,12 @@ final class PatternExpander {
             }
         }
         executeCommands(commands);
+    }
+
+    /** Returns whether a pattern gives {@code branch} a queue, in a repository whose queues have {@code usedBranches}. */
+    static boolean isEligibleBranch(String branch, Set<String> usedBranches, RefListing listing) {
+        return QueueDefinitions.isSupportedBranch(branch)
+                && !(listing.isDefaultBranch(branch) && usedBranches.contains(""));
     }
 
     /** Removes those of {@code deletedQueues}, whose branches are deleted, that belong to a pattern and have no work. */

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.queues;
 
+import io.mergeq.api.ApiException;
 import io.mergeq.codehost.WebhookHint;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.core.model.QueueName;
@@ -28,6 +29,16 @@ public interface QueueDirectory {
      */
     default QueueSettings resolveSettings(QueueName name, QueueSettings settings) {
         return QueueDefinitions.resolveSimulated(name, settings);
+    }
+
+    /** Throws an {@link ApiException} that names the limit if no pattern adds a queue for {@code branch}, because of its name. */
+    static void requireSupportedBranch(String branch) {
+        if (!QueueDefinitions.isSupportedBranch(branch)) {
+            throw ApiException.forField(
+                    "queue",
+                    "stands for the branch " + branch
+                            + ", but only a branch with a name of at most 80 ASCII characters outside mergeq/ can have a queue");
+        }
     }
 
     /** Adds the queue {@code name} without waiting for the next listing, if a pattern matches a new branch under that name. It blocks. */

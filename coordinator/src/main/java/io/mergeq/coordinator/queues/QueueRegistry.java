@@ -14,35 +14,28 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Keeps one {@link ManagedQueue} for each queue of the replicated state, and one {@link ManagedRepository} for each repository. Thread-safe. */
 final class QueueRegistry {
-    private static final Logger LOGGER = LoggerFactory.getLogger(QueueRegistry.class);
 
     /** How long a repository stays open for a queue that is about to be added. */
     private static final Duration RESERVATION = Duration.ofMinutes(1);
 
     private final NodeContext node;
     private final RepositoryCatalog catalog;
-    private final Executor closeExecutor;
     private final Map<QueueName, ManagedQueue> queues = new ConcurrentHashMap<>();
     private final Map<String, ManagedRepository> repositories = new ConcurrentHashMap<>();
     private final Map<String, Long> reservedUntilNsByRepository = new HashMap<>();
 
-    /** Completes when everything that has been removed so far has stopped. */
-    private CompletableFuture<Void> closing = CompletableFuture.allOf();
+    private final RepositoryStops stops;
 
     QueueRegistry(NodeContext node, RepositoryCatalog catalog) {
         this.node = node;
         this.catalog = catalog;
-        this.closeExecutor = node.threads().createStepExecutor();
+        this.stops = new RepositoryStops(node.threads()::createStepExecutor);
         applySummaries(List.of(QueueSummary.INITIAL), false);
     }
 
@@ -80,7 +73,7 @@ final class QueueRegistry {
     synchronized void stopAll() {
         queues.values().forEach(ManagedQueue::stopServices);
         repositories.values().forEach(ManagedRepository::closeRepository);
-        closing.join();
+        stops.awaitAll();
     }
 
     private void applySummaries(List<QueueSummary> summaries, boolean isCatalogModified) {
@@ -102,10 +95,10 @@ final class QueueRegistry {
         for (String id : List.copyOf(repositories.keySet())) {
             boolean isUnused = !usedIds.contains(id) && !reservedUntilNsByRepository.containsKey(id);
             if (isUnused || outdatedIds.contains(id)) {
-                addCloseAction(Objects.requireNonNull(repositories.remove(id))::closeRepository);
+                stops.addAction(id, Objects.requireNonNull(repositories.remove(id))::closeRepository);
             }
             if (isUnused) {
-                addCloseAction(() -> node.directories().deleteRepository(id));
+                stops.addAction(id, () -> node.directories().deleteRepository(id));
             }
         }
         ListMultimap<ManagedRepository, ManagedQueue> queuesByRepository = ArrayListMultimap.create();
@@ -113,7 +106,10 @@ final class QueueRegistry {
             ManagedQueue queue = queues.computeIfAbsent(
                     summary.name(),
                     name -> new ManagedQueue(
-                            node, getRepository(summary.settings().repository()), summary, closing));
+                            node,
+                            getRepository(summary.settings().repository()),
+                            summary,
+                            stops.getCompletion(summary.settings().repository(), name)));
             queue.setSummary(summary);
             queuesByRepository.put(queue.getRepository(), queue);
         }
@@ -130,23 +126,16 @@ final class QueueRegistry {
                 && !outdatedRepositoryIds.contains(known.settings().repository())) {
             return false;
         }
-        addCloseAction(queue::stopServices);
+        stops.addQueueStop(known.settings().repository(), known.name(), queue::stopServices);
         if (current == null) {
-            addCloseAction(() -> node.directories().deleteQueue(known.settings()));
+            stops.addAction(
+                    known.settings().repository(), () -> node.directories().deleteQueue(known.settings()));
         }
         return true;
     }
 
     private ManagedRepository getRepository(String id) {
         return repositories.computeIfAbsent(
-                id, unused -> new ManagedRepository(node, id, catalog.getConfig(id), catalog.hasFile(id), closing));
-    }
-
-    /** Stopping waits for running commands, so it does not happen on the caller's thread. */
-    private void addCloseAction(Runnable action) {
-        closing = closing.thenRunAsync(action, closeExecutor).exceptionally(error -> {
-            LOGGER.error("A queue did not stop cleanly", error);
-            return null;
-        });
+                id, unused -> new ManagedRepository(node, id, catalog.getConfig(id), catalog.hasFile(id), stops.getCompletion(id)));
     }
 }

@@ -86,10 +86,13 @@ final class RepositoryWatcher {
         patterns.addQueues(queues, readListing());
     }
 
-    /** Returns false also if the remote does not answer. */
+    /** Returns whether {@code branch} exists, and a pattern that matches it gives it a queue. It is false if the remote does not answer. */
     boolean containsBranch(String branch) {
+        Set<String> usedBranches =
+                listSummaries().stream().map(queue -> queue.settings().branch()).collect(Collectors.toSet());
         return tryReadListing()
-                .filter(listing -> listing.listBranches().contains(branch))
+                .filter(listing -> listing.listBranches().contains(branch)
+                        && PatternExpander.isEligibleBranch(branch, usedBranches, listing))
                 .isPresent();
     }
 

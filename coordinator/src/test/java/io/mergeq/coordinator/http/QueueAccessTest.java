@@ -234,6 +234,15 @@ class QueueAccessTest {
         assertThat(admin.getQueueSummary().eventCursor()).isEqualTo(cursor);
     }
 
+    @Test
+    void delayedAdditionDoesNotUndoALaterRemoval() throws Exception {
+        String target = "/v1/queues?control_version=" + admin.getQueueSummary().controlVersion();
+        assertThat(sendRequest("admin", "POST", target, "{'name':'stable'}")).contains("\"name\":\"stable\"");
+        admin.getQueues().removeQueue("stable");
+
+        assertThat(sendRequest("admin", "POST", target, "{'name':'stable'}")).contains("stale_control");
+    }
+
     private void removeHiddenQueue() {
         carol.cancelChange("pending");
         server.service.applyCommand(

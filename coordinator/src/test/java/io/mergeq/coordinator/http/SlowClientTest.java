@@ -88,6 +88,30 @@ class SlowClientTest {
     }
 
     @Test
+    void stalledLargeUploadsOfOneUserLeavePermitsForOtherWrites() throws IOException {
+        HttpRequest request = server.createBuilder("/v1/changes", "alice").build();
+        String authorization = request.headers().firstValue("Authorization").orElseThrow();
+        try (Closer closer = Closer.create()) {
+            for (int index = 0; index < ApiLimits.MAX_REQUESTS_IN_FLIGHT; index++) {
+                Socket socket = closer.register(
+                        new Socket(request.uri().getHost(), request.uri().getPort()));
+                socket.setSoTimeout(20_000);
+                socket.getOutputStream()
+                        .write(("POST /v1/changes HTTP/1.1\r\nHost: localhost\r\nAuthorization: " + authorization
+                                        + "\r\nExpect: 100-continue\r\nContent-Length: 100000\r\n\r\n")
+                                .getBytes(StandardCharsets.UTF_8));
+                // The first byte is that of the interim response, or of a refusal.
+                assertThat(socket.getInputStream().read()).isEqualTo('H');
+            }
+
+            assertThat(server.client
+                            .submitChange(ServerFixture.createRequest("a", "x"))
+                            .id())
+                    .isEqualTo("a");
+        }
+    }
+
+    @Test
     void idleTimeoutEndsAStalledUpload() throws Exception {
         Server jetty = new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         ServerConnector connector = jetty.getBean(ServerConnector.class);

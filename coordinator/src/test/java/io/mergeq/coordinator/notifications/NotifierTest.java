@@ -9,6 +9,7 @@ import io.mergeq.api.ReceiverList;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.NotificationsFile;
 import io.mergeq.coordinator.health.ClusterHealth;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.model.RecordedProblem;
 import io.mergeq.replication.ReplicationStatus;
 import java.io.IOException;
@@ -110,10 +111,27 @@ class NotifierTest {
                 .extracting(ReceiverList.Receiver::state)
                 .containsExactly(ReceiverList.ReceiverState.MISSING);
 
-        queue.applyCommand(administration.createDiscardCommand("chat"));
+        queue.applyCommand(administration.createDiscardCommand("chat", null));
 
         assertThat(findProblem()).isEmpty();
         assertThat(administration.listReceivers().receivers()).isEmpty();
+    }
+
+    @Test
+    void delayedDiscardKeepsLaterNotifications() throws IOException {
+        writeReceivers(formatReceiver("chat", chat));
+        ReceiverAdministration administration = notifier.createAdministration();
+        queue.failChange("earlier");
+        String cursor = administration.listReceivers().cursor();
+        Command firstAttempt = administration.createDiscardCommand("chat", cursor);
+
+        queue.failChange("later");
+
+        assertThat(administration.createDiscardCommand("chat", cursor))
+                .isEqualTo(firstAttempt)
+                .isNotEqualTo(administration.createDiscardCommand("chat", null));
+        assertThatThrownBy(() -> administration.createDiscardCommand("chat", "0.999999.0"))
+                .isInstanceOf(ApiException.class);
     }
 
     @Test

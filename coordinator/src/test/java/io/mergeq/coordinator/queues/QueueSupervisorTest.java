@@ -6,9 +6,11 @@ import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
 import io.mergeq.api.AddQueueRequest;
+import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.BranchSubmitRequest;
+import io.mergeq.api.ErrorCode;
 import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.QueueDetail;
 import io.mergeq.api.QueueNames;
@@ -296,6 +298,39 @@ class QueueSupervisorTest {
         assertThat(answers)
                 .anyMatch(answer -> answer.contains("in_progress"))
                 .noneMatch(answer -> answer.contains("overloaded"));
+    }
+
+    @Test
+    void submissionToANewBranchOfAnUnreachableRemoteIsRetryable() throws IOException {
+        addQueue("release", tools.getUrl(), "release/*");
+        Files.move(Path.of(tools.getUrl(), "HEAD"), directory.resolve("HEAD"));
+
+        assertThatThrownBy(() -> new QueueClient(clientConfig, Duration.ZERO)
+                        .forQueue("release/1")
+                        .submitBranch(new BranchSubmitRequest("fix", "fix")))
+                .isInstanceOfSatisfying(
+                        ApiException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE))
+                .hasMessageContaining("the repository is unavailable");
+    }
+
+    @Test
+    void refusalNamesTheLimitOnTheBranchesOfAPattern() throws IOException {
+        addQueue("release", null, "release/*");
+
+        assertThatThrownBy(() -> submitBranch(main, "release/" + "x".repeat(73), "fix"))
+                .hasMessageContaining("80 ASCII characters");
+    }
+
+    @Test
+    void queueOfAPatternCanBeRemovedOnceItsBranchIsTheDefault() throws IOException {
+        main.createBranch("2.x", Map.of("version", "2"));
+        addQueue("version", null, "*.x");
+        await().atMost(TIMEOUT).until(() -> listQueueNames().contains("version/2"));
+        main.getRemoteGit().runCommand("symbolic-ref", "HEAD", "refs/heads/2.x");
+
+        client.getQueues().removeQueue("version/2");
+
+        assertThat(listQueueNames()).containsExactly("default", "version");
     }
 
     private Path saveConnection(URI hostUrl) throws IOException {

@@ -202,6 +202,11 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
         }
     }
 
+    /** Makes the fetches from the cluster's own repository wait until its remote has refused a push. It must precede the first build. */
+    public void requireOwnPushCheck() {
+        repositories.requireOwnPushCheck();
+    }
+
     private BuildReport runInRepository(BuildRequest request, BuildControl control, BoundedLog log, TestListener tests)
             throws IOException, InterruptedException {
         CheckoutKey key = CheckoutKey.fromSource(request.source());

@@ -45,6 +45,7 @@ final class WorkerRepositories {
     private final Services services;
     private final WorkerRepository ownRepository;
     private final Map<String, Entry> entriesById = new HashMap<>();
+    private volatile WorkerRepository.RemoteCheck ownPushCheck = () -> {};
 
     /**
      * What each repository gets.
@@ -75,7 +76,11 @@ final class WorkerRepositories {
                 services.primaries().apply(""),
                 sandbox,
                 services.fetchThreads().get(),
-                () -> {});
+                () -> ownPushCheck.checkRemote());
+    }
+
+    void requireOwnPushCheck() {
+        ownPushCheck = createPushCheck(config.repositoryUrl(), "build.repository_url");
     }
 
     static Path getMirrorsDirectory(Path dataDirectory) {
@@ -175,20 +180,20 @@ final class WorkerRepositories {
                     sandbox.replaceAdditions(settings.map(WorkerRepositoryConfig::sandboxAdditions)
                             .orElse(SandboxConfig.DEFAULT)),
                     services.fetchThreads().get(),
-                    createPushCheck(url));
+                    createPushCheck(url, "its worker_url"));
             entry.repository = repository;
             return repository;
         }
     }
 
-    /** A worker checks the cluster's own repository at its start, and learns of the others only with their builds. */
-    private WorkerRepository.RemoteCheck createPushCheck(String url) {
+    /** A worker checks the cluster's own repository at its start if that answers, and learns of the others only with their builds. */
+    private WorkerRepository.RemoteCheck createPushCheck(String url, String settingName) {
         AtomicBoolean hasPassed = new AtomicBoolean();
         return () -> {
             try {
                 if (!hasPassed.get() && PushAccessCheck.hasPushCredential(url, services.checksAccount())) {
-                    throw new GitException("this worker can push to " + Git.redactCredentials(url)
-                            + "; give its worker_url and the worker's account only a read-only token or deploy key");
+                    throw new GitException("this worker can push to " + Git.redactCredentials(url) + "; give "
+                            + settingName + " and the worker's account only a read-only token or deploy key");
                 }
             } catch (GitException e) {
                 throw e;

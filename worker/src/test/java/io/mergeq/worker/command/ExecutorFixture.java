@@ -98,6 +98,10 @@ final class ExecutorFixture implements AutoCloseable {
         }
     }
 
+    void requireOwnPushCheck() {
+        executor.requireOwnPushCheck();
+    }
+
     StartedBuild startBuild(String mainlineCommit, GitChange... changes) {
         return startBuild(BuildKind.SPECULATIVE, mainlineCommit, changes);
     }

@@ -213,6 +213,20 @@ class SeveralRepositoriesTest {
     }
 
     @Test
+    void pushCredentialThatWasNotCheckedAtTheStartStopsOnlyTheBuildsOfItsRepository() throws IOException {
+        try (GitHttpServer server = new GitHttpServer(own)) {
+            fixture.close();
+            fixture = createFixture(server.getUrl());
+            fixture.requireOwnPushCheck();
+
+            assertThat(runBuild(createSource(own, "", "true"), own))
+                    .contains("this worker can push")
+                    .doesNotContain("mergeq: passed");
+            assertPasses(tools, "", "true");
+        }
+    }
+
+    @Test
     void queueHasItsOwnTimeout() throws IOException {
         BuildSource source = new BuildSource(
                 new QueueName("tools"), tools.getUrl(), "", "sleep 600", 1_000L, BuildSource.Access.NONE);
