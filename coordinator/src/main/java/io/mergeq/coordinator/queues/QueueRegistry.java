@@ -136,6 +136,8 @@ final class QueueRegistry {
 
     private ManagedRepository getRepository(String id) {
         return repositories.computeIfAbsent(
-                id, unused -> new ManagedRepository(node, id, catalog.getConfig(id), catalog.hasFile(id), stops.getCompletion(id)));
+                id,
+                unused -> new ManagedRepository(
+                        node, id, catalog.getConfig(id), catalog.hasFile(id), stops.getCompletion(id)));
     }
 }

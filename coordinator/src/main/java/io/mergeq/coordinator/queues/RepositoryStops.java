@@ -1,7 +1,6 @@
 package io.mergeq.coordinator.queues;
 
 import io.mergeq.core.model.QueueName;
-
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -1,9 +1,8 @@
 package io.mergeq.coordinator.queues;
 
-import io.mergeq.core.model.QueueName;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.model.QueueName;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
