@@ -14,7 +14,7 @@ A model found them as a tester, in the workflows of public projects.
 
 **Test.** `ShellScriptTest.runsCommonIdiom`.
 
-**Open.** `$(xargs -I% grep ...)` without a match, and an `eval` that defines a function with a hyphen, fail every build. No fix was tried; `ShellScriptTest.runsRareIdiom` is expected to fail.
+Two rarer idioms were [fixed later](shell-rare-idioms-fail.md).
 
 ## `$?` in a substitution
 

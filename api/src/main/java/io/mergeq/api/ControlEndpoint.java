@@ -2,6 +2,7 @@ package io.mergeq.api;
 
 import io.mergeq.core.model.FailedTest;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code POST} route of each operator control, and its request body. */
@@ -117,9 +118,17 @@ public enum ControlEndpoint {
     }
 
     /** A request that the commands of the builds which are funded before {@code untilMs} ignore the failures of {@code test}. */
+    /** Without {@code targets}, the test is quarantined where it is known to have failed. The target {@code *} means all. */
     public record QuarantineRequest(
-            String test, Long untilMs, @Nullable String reason) {
+            String test,
+            Long untilMs,
+            @Nullable String reason,
+            @Nullable List<String> targets) {
         public QuarantineRequest {
+            if (targets != null) {
+                targets.forEach(target -> TextChecks.checkName("targets", target, ApiLimits.MAX_TARGET_LENGTH));
+                targets = List.copyOf(targets);
+            }
             checkTestName(test);
             checkEndTime(untilMs);
             if (reason != null) {

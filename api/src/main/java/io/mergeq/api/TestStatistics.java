@@ -40,11 +40,17 @@ public record TestStatistics(int outcomeCount, List<FlakyTest> tests, List<Quara
         }
     }
 
-    /** {@code consecutiveFailureCount} is that of {@link FlakyTest}. A large one means that the test is broken. */
+    /**
+     * An active quarantine.
+     *
+     * @param consecutiveFailureCount that of {@link FlakyTest}. A large one means that the test is broken
+     * @param targets those in which the test is quarantined, or null for all
+     */
     public record Quarantine(
             String test,
             long untilMs,
             String actor,
             @Nullable String reason,
-            int consecutiveFailureCount) {}
+            int consecutiveFailureCount,
+            @Nullable List<String> targets) {}
 }

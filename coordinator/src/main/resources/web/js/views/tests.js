@@ -15,6 +15,7 @@ export function createTestCards({ tests, quarantines }) {
   });
   const quarantineTable = createTable(quarantines, (row) => row.test, "", {
     Test: (row) => row.test,
+    Targets: (row) => row.targets?.join(", ") ?? "All",
     Until: (row) => createTime(row.until_ms),
     User: (row) => row.actor,
     "Consecutive failures": (row) => formatCount(row.consecutive_failure_count),

@@ -62,6 +62,20 @@ class PassReuseTest {
     }
 
     @Test
+    void requestNamesTheCommandOfItsReusedPasses() {
+        submitHead();
+        RunSpec run = queue.fundPath("head").findCommandRun();
+        BuildReport report = new BuildReport(BuildResult.FAILED, List.of("u"), "");
+        queue.applyCommand(new Command.FinishBuild(
+                run.id(),
+                run.session(),
+                report.withTestResults(createResults(TARGETS).withCommandDigest("first"))));
+
+        assertThat(queue.createBuildRequest(queue.fundPath("head")).reusedCommandDigest())
+                .isEqualTo("first");
+    }
+
+    @Test
     void rerunAfterAFlakeGetsOnlyTheFailedTargetAndLands() {
         submitHead();
         BuildSpec flake = failOn(queue.fundPath("head"), "u");

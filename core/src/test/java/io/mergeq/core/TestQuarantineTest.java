@@ -7,6 +7,7 @@ import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.legacy.CommandVersions;
 import io.mergeq.core.model.BuildKind;
 import io.mergeq.core.model.BuildReport;
 import io.mergeq.core.model.BuildResult;
@@ -67,6 +68,37 @@ class TestQuarantineTest {
                         .toMainlineCheck(List.of("t"))
                         .quarantinedTests())
                 .containsExactly(TEST);
+    }
+
+    @Test
+    void otherTargetsApplyOnlyToLaterBuilds() {
+        queue.submitChange("head", "t");
+        queue.applyCommand(new Control.QuarantineTest(TEST, UNTIL_MS, "", "admin", List.of("u", "t")));
+        BuildSpec first = queue.fundPath("head");
+        queue.applyCommand(new Control.QuarantineTest(TEST, UNTIL_MS, "", "admin", List.of("u")));
+        BuildSpec second = queue.fundCheck("head", "t");
+
+        assertThat(queue.createBuildRequest(first).listQuarantinedPairs()).containsExactly("t\t" + TEST, "u\t" + TEST);
+        assertThat(queue.createBuildRequest(second).listQuarantinedPairs()).containsExactly("u\t" + TEST);
+        assertThat(queue.createBuildRequest(second).quarantinedTests()).containsExactly(TEST);
+        assertThat(getQuarantines().coversTest(second.id(), new FailedTest("t", TEST, "")))
+                .isFalse();
+
+        finishRun(first.findCommandRun(), BuildResult.PASSED, Report.FAILED_TEST);
+        assertThat(queue.findVerdict("head")).isNull();
+    }
+
+    @Test
+    void targetsAndDigestsNeedRulesVersion6() {
+        queue.submitChange("head", "t");
+        RunSpec run = queue.fundPath("head").findCommandRun();
+        TestResults results = TestResults.NONE.withCommandDigest("digest");
+        Command finish = new Command.FinishBuild(
+                run.id(), run.session(), BuildReport.of(BuildResult.PASSED).withTestResults(results));
+
+        assertThat(List.of(finish, new Control.QuarantineTest(TEST, UNTIL_MS, "", "admin", List.of("t"))))
+                .allMatch(command -> CommandVersions.findRejection(command, RulesVersion.V5) != null);
+        assertThat(CommandVersions.findRejection(START, RulesVersion.V5)).isNull();
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.QueueNames;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.TextChecks;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,12 @@ public final class ControlClient {
     }
 
     public QueueSummary quarantineTest(String test, long untilMs, @Nullable String reason) {
-        return applyControl(ControlEndpoint.QUARANTINE, "", new QuarantineRequest(test, untilMs, reason));
+        return quarantineTest(test, untilMs, reason, null);
+    }
+
+    public QueueSummary quarantineTest(
+            String test, long untilMs, @Nullable String reason, @Nullable List<String> targets) {
+        return applyControl(ControlEndpoint.QUARANTINE, "", new QuarantineRequest(test, untilMs, reason, targets));
     }
 
     public QueueSummary endQuarantine(String test) {

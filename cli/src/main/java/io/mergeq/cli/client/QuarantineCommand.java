@@ -12,6 +12,7 @@ import io.mergeq.cli.Table;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,6 +36,12 @@ public final class QuarantineCommand implements Callable<Integer> {
     @Option(names = "--reason", paramLabel = "TEXT", description = "Shown to every reader of the queue.")
     private @Nullable String reason;
 
+    @Option(
+            names = "--target",
+            paramLabel = "TARGET",
+            description = "Quarantine TEST in TARGET, or in all for '*'. Repeatable. Default: where it has failed.")
+    private @Nullable List<String> targets;
+
     @Option(names = "--end", description = "End the quarantine of TEST now.")
     private boolean ends;
 
@@ -52,7 +59,7 @@ public final class QuarantineCommand implements Callable<Integer> {
         checkOptions();
         QueueClient client = clientOptions.createClient().forQueue(queueOption.getName());
         if (test != null && untilMs != null) {
-            client.getControls().quarantineTest(test, untilMs, reason);
+            client.getControls().quarantineTest(test, untilMs, reason, targets);
         } else if (test != null) {
             client.getControls().endQuarantine(test);
         }
@@ -72,11 +79,12 @@ public final class QuarantineCommand implements Callable<Integer> {
             writer.println("No test is quarantined.");
             return;
         }
-        Table table = new Table("QUARANTINED TEST", "UNTIL", "USER", "CONSECUTIVE FAILURES", "REASON");
+        Table table = new Table("QUARANTINED TEST", "TARGETS", "UNTIL", "USER", "CONSECUTIVE FAILURES", "REASON");
         statistics
                 .quarantines()
                 .forEach(entry -> table.addRow(
                         entry.test(),
+                        entry.targets() == null ? "*" : String.join(", ", entry.targets()),
                         Instant.ofEpochMilli(entry.untilMs()).truncatedTo(ChronoUnit.SECONDS),
                         entry.actor(),
                         entry.consecutiveFailureCount(),
@@ -89,8 +97,9 @@ public final class QuarantineCommand implements Callable<Integer> {
             throw new CommandException(ExitStatus.USAGE_ERROR, "--until and --end need a TEST");
         } else if (test != null && (untilMs != null) == ends) {
             throw new CommandException(ExitStatus.USAGE_ERROR, "TEST needs either --until TIME or --end");
-        } else if (reason != null && untilMs == null) {
-            throw new CommandException(ExitStatus.USAGE_ERROR, "--reason needs --until");
+        } else if ((reason != null || targets != null) && untilMs == null) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR, (reason != null ? "--reason" : "--target") + " needs --until");
         } else if (untilMs != null && untilMs <= System.currentTimeMillis()) {
             throw new CommandException(
                     ExitStatus.USAGE_ERROR, "--until must be in the future, got " + Instant.ofEpochMilli(untilMs));

@@ -60,7 +60,8 @@ record GitBranchRemote(
                         mirror.readTreeId(applied.tip()),
                         checks,
                         request.targets(),
-                        request.quarantinedTests())
+                        request.quarantinedTests(),
+                        request.listQuarantinedPairs())
                 .writeCommit(mirror, options, getTimeS());
         return new Prepared(new CiBranch(request.id(), commit, checks, clock.millis(), 0));
     }

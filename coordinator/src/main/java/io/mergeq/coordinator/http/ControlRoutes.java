@@ -21,6 +21,7 @@ import io.mergeq.api.mapping.FreezeMapper;
 import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.auth.RepositoryRights.Level;
+import io.mergeq.coordinator.reporting.TestReporter;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.coordinator.storage.Page;
@@ -28,6 +29,7 @@ import io.mergeq.core.command.ApplyToAllQueues;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.legacy.CommandVersions;
+import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.LandingPause;
 import io.mergeq.core.model.MainlineRollback;
 import io.mergeq.core.model.QueueName;
@@ -101,8 +103,18 @@ record ControlRoutes(QueueService service, QueueAccess access, QueueRoutes queue
         });
         addControl(router, ControlEndpoint.QUARANTINE, call -> {
             QuarantineRequest request = call.readBody(QuarantineRequest.class);
+            List<String> targets =
+                    request.targets() == null || request.targets().isEmpty()
+                            ? new TestReporter(service.forQueue(access.openBranchQueue(call, Level.ADMINISTER)
+                                            .getName()))
+                                    .selectQuarantineTargets(request.test())
+                            : request.targets();
             return new Control.QuarantineTest(
-                    request.test(), request.untilMs(), Strings.nullToEmpty(request.reason()), call.getUserName());
+                    request.test(),
+                    request.untilMs(),
+                    Strings.nullToEmpty(request.reason()),
+                    call.getUserName(),
+                    targets.contains(ChangeSpec.ALL_TARGETS) ? List.of() : targets);
         });
         addControl(
                 router,

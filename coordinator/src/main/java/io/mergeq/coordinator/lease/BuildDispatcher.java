@@ -145,7 +145,10 @@ public final class BuildDispatcher {
     }
 
     BuildReport correctReport(Run run, BuildReport report) {
-        return addedDependencies.correctReport(run, report);
+        BuildReport corrected = addedDependencies.correctReport(run, report);
+        return store.getView().getRulesVersion() >= RulesVersion.V6
+                ? corrected
+                : corrected.withTestResults(corrected.testResults().withCommandDigest(""));
     }
 
     boolean supportsSessionLimits() {

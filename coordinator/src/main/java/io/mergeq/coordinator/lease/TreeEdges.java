@@ -33,6 +33,7 @@ public record TreeEdges(List<AcceptedBranch> branches) {
                                 .noneMatch(branch -> branch.spec().affectsTarget(target)))
                         .toList(),
                 results.isReusable(),
-                results.listsAllFailures()));
+                results.listsAllFailures(),
+                results.commandDigest()));
     }
 }

@@ -69,7 +69,7 @@ class TestRoutesTest {
         }
 
         assertThat(server.client.getTestStatistics().quarantines())
-                .containsExactly(new TestStatistics.Quarantine("timing", UNTIL_MS, "admin", "slow", 2));
+                .containsExactly(new TestStatistics.Quarantine("timing", UNTIL_MS, "admin", "slow", 2, null));
         controls.endQuarantine("timing");
         assertThat(server.client.getTestStatistics().quarantines()).isEmpty();
         assertThat(controls.listControls(null, 2).events())
@@ -91,6 +91,28 @@ class TestRoutesTest {
         assertThat(server.client.getTestStatistics().quarantines())
                 .map(TestStatistics.Quarantine::consecutiveFailureCount)
                 .containsExactly(2);
+    }
+
+    @Test
+    void quarantineCoversTheTargetsInWhichTheTestHasFailed() {
+        ControlClient controls = server.createClient("admin").getControls();
+        server.client.submitChange(ServerFixture.createRequest("flake", "x"));
+        runBuild("flake", BuildResult.FAILED, "timing");
+        runBuild("flake", BuildResult.PASSED);
+        server.client.submitChange(ServerFixture.createRequest("pending", "x"));
+        runBuild("pending", BuildResult.FAILED, "broken");
+
+        controls.quarantineTest("timing", UNTIL_MS, null);
+        controls.quarantineTest("broken", UNTIL_MS, null);
+        controls.quarantineTest("named", UNTIL_MS, null, List.of("z", "y"));
+        controls.quarantineTest("named", UNTIL_MS, "extended");
+
+        assertThat(server.client.getTestStatistics().quarantines())
+                .map(entry -> entry.test() + entry.targets())
+                .containsExactly("broken[x]", "named[y, z]", "timing[x]");
+        controls.quarantineTest("timing", UNTIL_MS, null, List.of("*"));
+        assertThat(server.client.getTestStatistics().quarantines().get(2).targets())
+                .isNull();
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.Internal;
 import io.mergeq.core.model.QueueMode;
 import io.mergeq.core.model.Submission;
+import io.mergeq.core.model.TargetPass;
 import io.mergeq.core.model.Verdict;
 import io.mergeq.core.state.Build;
 import io.mergeq.core.state.PendingChange;
@@ -69,7 +70,18 @@ public final class BuildRequestFactory {
                 listGroupMembers(build),
                 state.ledger.getSource(),
                 spec.listReusedTargets(job),
-                state.controls.testQuarantines().listTests(spec.id()));
+                state.controls.testQuarantines().listTests(spec.id()),
+                state.controls.testQuarantines().getTargetsByTest(spec.id()),
+                findReusedCommandDigest(spec, job));
+    }
+
+    private static String findReusedCommandDigest(BuildSpec spec, @Nullable String job) {
+        List<String> digests = spec.reusedPasses().stream()
+                .filter(pass -> Objects.equals(pass.job(), job))
+                .map(TargetPass::commandDigest)
+                .distinct()
+                .toList();
+        return digests.size() == 1 ? digests.get(0) : "";
     }
 
     private static List<BuildRequest.Member> listGroupMembers(Build build) {

@@ -79,7 +79,8 @@ public final class PassManager {
                 .toList();
         if ((report.result() == BuildResult.PASSED || namesCause) && !targets.isEmpty()) {
             PendingChange head = build.getHead();
-            head.passRecord = head.passRecord.withPass(new TargetPass(build.getId(), run.job(), targets));
+            head.passRecord = head.passRecord.withPass(new TargetPass(
+                    build.getId(), run.job(), targets, report.testResults().commandDigest()));
         }
     }
 

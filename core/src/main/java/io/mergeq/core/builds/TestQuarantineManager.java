@@ -45,21 +45,32 @@ public final class TestQuarantineManager {
                 INVALID_ARGUMENT,
                 () -> "until_ms must be after the cluster's time " + state.getTimeMs() + ", got " + command.untilMs());
         TestQuarantine previous = findActiveQuarantine(command.test());
-        List<TestQuarantine> entries = listNeededEntries();
-        entries.remove(previous);
-        entries.add(new TestQuarantine(
+        // The list of a funded build never changes, so other targets need another entry.
+        boolean continuesPrevious = previous != null && previous.targets().equals(command.targets());
+        TestQuarantine added = new TestQuarantine(
                 command.test(),
                 command.reason(),
                 command.actor(),
                 command.untilMs(),
-                previous == null ? new BuildId(state.cluster.nextBuildId) : previous.firstBuild(),
-                null));
-        TestQuarantines quarantines = new TestQuarantines(entries);
-        long count = quarantines.streamActive().count();
-        int characterCount = quarantines
-                .streamActive()
-                .mapToInt(entry -> entry.test().length())
-                .sum();
+                previous != null && continuesPrevious ? previous.firstBuild() : new BuildId(state.cluster.nextBuildId),
+                null,
+                command.targets());
+        checkLimits(Stream.concat(
+                        getQuarantines().streamActive().filter(entry -> !entry.equals(previous)), Stream.of(added))
+                .toList());
+        if (previous != null && !continuesPrevious) {
+            endQuarantines(List.of(previous));
+        }
+        List<TestQuarantine> entries = listNeededEntries();
+        entries.remove(previous);
+        entries.add(added);
+        state.controls = state.controls.withTestQuarantines(new TestQuarantines(entries));
+    }
+
+    private static void checkLimits(List<TestQuarantine> entries) throws CommandRejectedException {
+        int count = entries.size();
+        int characterCount =
+                entries.stream().mapToInt(entry -> entry.test().length()).sum();
         requireCondition(
                 count <= TestQuarantines.MAX_ACTIVE_COUNT
                         && characterCount <= TestQuarantines.MAX_ACTIVE_NAME_CHARACTERS,
@@ -68,7 +79,16 @@ public final class TestQuarantineManager {
                         + TestQuarantines.MAX_ACTIVE_NAME_CHARACTERS + " characters in total, got " + count + " with "
                         + characterCount
                         + " characters; end another quarantine first");
-        state.controls = state.controls.withTestQuarantines(quarantines);
+        long pairCharacterCount = entries.stream()
+                .flatMap(entry -> entry.targets().stream().map(target -> target + entry.test()))
+                .mapToLong(String::length)
+                .sum();
+        requireCondition(
+                pairCharacterCount <= TestQuarantines.MAX_ACTIVE_PAIR_CHARACTERS,
+                INVALID_ARGUMENT,
+                () -> "a queue's pairs of a quarantined test and its target may have "
+                        + TestQuarantines.MAX_ACTIVE_PAIR_CHARACTERS + " characters in total, got " + pairCharacterCount
+                        + "; end another quarantine first, or name fewer targets");
     }
 
     public void endQuarantine(String test) throws CommandRejectedException {

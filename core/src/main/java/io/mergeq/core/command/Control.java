@@ -232,8 +232,21 @@ public sealed interface Control extends Command.OperatorCommand {
         }
     }
 
-    /** Puts {@code test} in the list of each build that is funded before {@code untilMs}, or replaces the end and reason of its quarantine. */
-    record QuarantineTest(String test, long untilMs, String reason, String actor) implements Control {
+    /**
+     * Puts {@code test} in the list of each build that is funded before {@code untilMs}, or replaces its quarantine.
+     *
+     * @param targets those in which the test is quarantined, or none for all
+     */
+    record QuarantineTest(String test, long untilMs, String reason, String actor, List<String> targets)
+            implements Control {
+        public QuarantineTest {
+            targets = targets.stream().sorted().distinct().toList();
+        }
+
+        public QuarantineTest(String test, long untilMs, String reason, String actor) {
+            this(test, untilMs, reason, actor, List.of());
+        }
+
         @Override
         public String getSettingName() {
             return "the quarantine of test " + test;

@@ -151,6 +151,12 @@ public final class CommandVersions {
 
     /** An earlier release would ignore these fields, and so reach another result. */
     private static int getMinVersionOfFields(Command command) {
+        if ((command instanceof Control.QuarantineTest quarantine
+                        && !quarantine.targets().isEmpty())
+                || (command instanceof Command.FinishBuild finish
+                        && !finish.report().testResults().commandDigest().isEmpty())) {
+            return RulesVersion.V6;
+        }
         if (command instanceof Control.SetQueue update && update.settings().usesRepositoryFile()) {
             return RulesVersion.V6;
         }

@@ -1,6 +1,7 @@
 package io.mergeq.core.model;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     payloads are in {@code changes}, where a probe's member precedes the included changes that are stacked on it
  * @param reusedTargets the head's targets that have passed in an earlier build, and that {@code targets} omits
  * @param quarantinedTests see {@link TestQuarantines#listTests}
+ * @param quarantinedTargets see {@link TestQuarantines#getTargetsByTest}
+ * @param reusedCommandDigest the {@link TestResults#commandDigest} of all passes of {@code reusedTargets}, or empty if they differ
  */
 public record BuildRequest(
         BuildId id,
@@ -36,7 +39,9 @@ public record BuildRequest(
         List<Member> groupMembers,
         BuildSource source,
         List<String> reusedTargets,
-        List<String> quarantinedTests) {
+        List<String> quarantinedTests,
+        Map<String, List<String>> quarantinedTargets,
+        String reusedCommandDigest) {
     /** One change in a build's tree. */
     public record TreeChange(ChangeId id, Payload payload) {}
 
@@ -56,6 +61,7 @@ public record BuildRequest(
         groupMembers = List.copyOf(groupMembers);
         reusedTargets = List.copyOf(reusedTargets);
         quarantinedTests = List.copyOf(quarantinedTests);
+        quarantinedTargets = Map.copyOf(quarantinedTargets);
     }
 
     /** Creates a request without {@code checkTargets} and {@code groupMembers}. */
@@ -85,7 +91,9 @@ public record BuildRequest(
                 List.of(),
                 BuildSource.DEFAULT,
                 List.of(),
-                List.of());
+                List.of(),
+                Map.of(),
+                "");
     }
 
     /** Creates a request without {@code landedReferrers} that was funded at time 0. */
@@ -136,6 +144,14 @@ public record BuildRequest(
         throw new IllegalArgumentException("the tree of build " + id + " lacks change " + changeId);
     }
 
+    /** Returns a line with a target, a tab and a test for each pair in {@code quarantinedTargets}, sorted. */
+    public List<String> listQuarantinedPairs() {
+        return quarantinedTargets.entrySet().stream()
+                .flatMap(entry -> entry.getValue().stream().map(target -> target + "\t" + entry.getKey()))
+                .sorted()
+                .toList();
+    }
+
     public BuildRequest withTargets(List<String> newTargets) {
         return new BuildRequest(
                 id,
@@ -152,7 +168,9 @@ public record BuildRequest(
                 groupMembers,
                 source,
                 reusedTargets,
-                quarantinedTests);
+                quarantinedTests,
+                quarantinedTargets,
+                reusedCommandDigest);
     }
 
     public BuildRequest withCheckTargets(List<String> newCheckTargets) {
@@ -171,7 +189,9 @@ public record BuildRequest(
                 groupMembers,
                 source,
                 reusedTargets,
-                quarantinedTests);
+                quarantinedTests,
+                quarantinedTargets,
+                reusedCommandDigest);
     }
 
     public BuildRequest withGroupMembers(List<Member> newGroupMembers) {
@@ -190,7 +210,9 @@ public record BuildRequest(
                 newGroupMembers,
                 source,
                 reusedTargets,
-                quarantinedTests);
+                quarantinedTests,
+                quarantinedTargets,
+                reusedCommandDigest);
     }
 
     public BuildRequest withSource(BuildSource newSource) {
@@ -209,7 +231,9 @@ public record BuildRequest(
                 groupMembers,
                 newSource,
                 reusedTargets,
-                quarantinedTests);
+                quarantinedTests,
+                quarantinedTargets,
+                reusedCommandDigest);
     }
 
     /** Returns this request, which skips nothing, with {@code sortedTargets} moved from {@code targets} to {@code reusedTargets}. */
@@ -229,7 +253,9 @@ public record BuildRequest(
                 groupMembers,
                 source,
                 sortedTargets,
-                quarantinedTests);
+                quarantinedTests,
+                quarantinedTargets,
+                reusedCommandDigest);
     }
 
     /** Returns whether a worker of release 0.5 or earlier would ignore a part of this request. */
@@ -254,7 +280,9 @@ public record BuildRequest(
                 List.of(),
                 source,
                 List.of(),
-                quarantinedTests);
+                quarantinedTests,
+                quarantinedTargets,
+                reusedCommandDigest);
     }
 
     public BuildRequest mapPayloads(UnaryOperator<Payload> mapper) {
@@ -276,6 +304,8 @@ public record BuildRequest(
                 groupMembers,
                 source,
                 reusedTargets,
-                quarantinedTests);
+                quarantinedTests,
+                quarantinedTargets,
+                reusedCommandDigest);
     }
 }

@@ -1,6 +1,8 @@
 package io.mergeq.core.model;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -13,6 +15,9 @@ public record TestQuarantines(List<TestQuarantine> entries) {
     // Each run gets the active names in a message or in a commit's trailers.
     public static final int MAX_ACTIVE_COUNT = 200;
     public static final int MAX_ACTIVE_NAME_CHARACTERS = 12_000;
+
+    /** Each pair of a target and a test counts with both names. */
+    public static final int MAX_ACTIVE_PAIR_CHARACTERS = 20_000;
 
     public static final TestQuarantines NONE = new TestQuarantines(List.of());
 
@@ -31,6 +36,21 @@ public record TestQuarantines(List<TestQuarantine> entries) {
                 .map(TestQuarantine::test)
                 .sorted()
                 .toList();
+    }
+
+    /** Returns the targets of those tests of {@link #listTests} that are not quarantined in all targets. */
+    public Map<String, List<String>> getTargetsByTest(BuildId build) {
+        return entries.stream()
+                .filter(entry -> entry.coversBuild(build) && !entry.targets().isEmpty())
+                .collect(Collectors.toMap(TestQuarantine::test, TestQuarantine::targets));
+    }
+
+    /** Returns whether the command of {@code build} was asked to ignore the failure of {@code test}. */
+    public boolean coversTest(BuildId build, FailedTest test) {
+        return entries.stream()
+                .anyMatch(entry -> entry.coversBuild(build)
+                        && entry.test().equals(test.name())
+                        && entry.coversTarget(test.target()));
     }
 
     /** Returns the active quarantines that are due to end at {@code timeMs}. */

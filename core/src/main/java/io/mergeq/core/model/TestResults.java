@@ -14,9 +14,14 @@ import java.util.Set;
  *     {@link #MAX_PASSED_TARGET_CHARACTERS} are dropped
  * @param isReusable whether a later build may skip {@code passedTargets}. False for the uploads of a CI
  * @param listsAllFailures whether every test of a failed target ran, and each one that failed is in {@code failedTests}
+ * @param commandDigest identifies the command and variables with which {@code passedTargets} have passed, or is empty
  */
 public record TestResults(
-        List<FailedTest> failedTests, List<String> passedTargets, boolean isReusable, boolean listsAllFailures) {
+        List<FailedTest> failedTests,
+        List<String> passedTargets,
+        boolean isReusable,
+        boolean listsAllFailures,
+        String commandDigest) {
     public static final int MAX_FAILED_TEST_COUNT = 32;
     public static final int MAX_PASSED_TARGET_CHARACTERS = 128 << 10;
 
@@ -36,6 +41,15 @@ public record TestResults(
             }
         }
         failedTests = List.copyOf(distinctTests);
+    }
+
+    public TestResults(
+            List<FailedTest> failedTests, List<String> passedTargets, boolean isReusable, boolean listsAllFailures) {
+        this(failedTests, passedTargets, isReusable, listsAllFailures, "");
+    }
+
+    public TestResults withCommandDigest(String digest) {
+        return new TestResults(failedTests, passedTargets, isReusable, listsAllFailures, digest);
     }
 
     /** Returns {@code tests} within the limits of {@link #failedTests}. */

@@ -95,7 +95,7 @@ public final class ReusablePasses {
                             .limit(head.getSpec().targets().size() - 1L - reusedTargets.size())
                             .toList();
                     if (reusedTargets.addAll(targets)) {
-                        selected.add(new TargetPass(source.pass.build(), job, targets));
+                        selected.add(source.pass.withTargets(targets));
                     }
                 }
             }
@@ -139,8 +139,7 @@ public final class ReusablePasses {
                 .filter(target -> !build.getRecord().isContradictedOn(target) && !failedTargets.contains(target))
                 .toList();
         if (!targets.isEmpty()) {
-            sources.add(new Source(
-                    new TargetPass(pass.build(), pass.job(), targets), new HashSet<>(build.getOmittedDependencies())));
+            sources.add(new Source(pass.withTargets(targets), new HashSet<>(build.getOmittedDependencies())));
         }
     }
 

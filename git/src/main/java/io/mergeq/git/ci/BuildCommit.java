@@ -28,13 +28,15 @@ import java.util.stream.Collectors;
  * Mergeq-Base: COMMIT
  * Mergeq-Check: NAME
  * Mergeq-Quarantined-Test: NAME
+ * Mergeq-Quarantined-Target: NAME
  * Mergeq-Target: NAME
  * </pre>
  *
- * <p>The last three are repeated for each check, test and target. {@code NAME} is percent-encoded, or {@code *} for all targets.
+ * <p>The last four are repeated for each check, test, pair and target. {@code NAME} is percent-encoded, or {@code *} for all targets.
  *
  * @param lineage distinguishes the runs of clusters that use the same repository one after another
  * @param baseCommit the mainline's tip, which is the only parent
+ * @param quarantinedPairs see {@link io.mergeq.core.model.BuildRequest#listQuarantinedPairs}
  */
 public record BuildCommit(
         BuildId run,
@@ -44,7 +46,8 @@ public record BuildCommit(
         String tree,
         List<String> checks,
         List<String> targets,
-        List<String> quarantinedTests) {
+        List<String> quarantinedTests,
+        List<String> quarantinedPairs) {
     /** CI systems put the message in an environment variable, which Windows limits to 32,767 characters. */
     private static final int MAX_LIST_TRAILERS_LENGTH = 30_000;
 
@@ -65,6 +68,20 @@ public record BuildCommit(
         checks = List.copyOf(checks);
         targets = List.copyOf(targets);
         quarantinedTests = List.copyOf(quarantinedTests);
+        quarantinedPairs = List.copyOf(quarantinedPairs);
+    }
+
+    /** Creates a commit whose {@code quarantinedTests} apply to all targets. */
+    public BuildCommit(
+            BuildId run,
+            String lineage,
+            QueueName queue,
+            String baseCommit,
+            String tree,
+            List<String> checks,
+            List<String> targets,
+            List<String> quarantinedTests) {
+        this(run, lineage, queue, baseCommit, tree, checks, targets, quarantinedTests, List.of());
     }
 
     /** Writes the commit to {@code mirror}, which must have {@code tree} and {@code baseCommit}, and returns its id. */
@@ -105,7 +122,8 @@ public record BuildCommit(
 
     private String formatMessage() {
         String targetTrailers = formatTrailers(TARGET_TRAILER, targets);
-        String testTrailers = formatTrailers("Mergeq-Quarantined-Test: ", quarantinedTests);
+        String testTrailers = formatTrailers("Mergeq-Quarantined-Test: ", quarantinedTests)
+                + formatTrailers("Mergeq-Quarantined-Target: ", quarantinedPairs);
         boolean namesAllTargets = targets.contains(ChangeSpec.ALL_TARGETS)
                 || testTrailers.length() + targetTrailers.length() > MAX_LIST_TRAILERS_LENGTH;
         return "Test mergeq run " + run + "\n\nMergeq-Run: " + run + " " + lineage + "\n"

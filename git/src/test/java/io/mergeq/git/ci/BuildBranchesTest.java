@@ -215,13 +215,24 @@ class BuildBranchesTest {
     void pipelineReadsTheQuarantinedTests() throws IOException {
         List<String> tests = List.of("Cart#adds [skip ci] 100%", "目标#a\\b");
         String commit = new BuildCommit(
-                        FIRST, OWNER.lineage(), QueueName.DEFAULT, base, tree, CHECKS, List.of("app"), tests)
+                        FIRST,
+                        OWNER.lineage(),
+                        QueueName.DEFAULT,
+                        base,
+                        tree,
+                        CHECKS,
+                        List.of("app"),
+                        tests,
+                        List.of("app\tCart#adds"))
                 .writeCommit(mirror, CommitOptions.DEFAULT, TIME_S);
         branches.updateBranches(claimFence(branches, 1), Map.of(FIRST, commit), Set.of(), TIME_S);
 
         assertThat(readRemoteCommit(commit, "%(trailers:key=Mergeq-Quarantined-Test,valueonly)")
                         .lines())
                 .containsExactly("Cart%23adds%20%5Bskip%20ci%5D%20100%25", "%E7%9B%AE%E6%A0%87%23a%5Cb");
+        assertThat(readRemoteCommit(commit, "%(trailers:key=Mergeq-Quarantined-Target,valueonly)")
+                        .lines())
+                .containsExactly("app%09Cart%23adds");
     }
 
     @Test

@@ -91,8 +91,8 @@ final class ChangeFailures {
     }
 
     /** Returns the names of the tests whose failures the command of {@code build} was told to ignore. */
-    List<String> listQuarantinedTests(Build build) {
-        return queue.getControls().testQuarantines().listTests(build.getId());
+    boolean isQuarantined(Build build, FailedTest test) {
+        return queue.getControls().testQuarantines().coversTest(build.getId(), test);
     }
 
     /** Returns the unresolved dependencies that the change shares with the head of {@code build}, and that {@code build} lacks. */

@@ -113,9 +113,8 @@ final class CountedFailures {
         }
         List<PendingChange> mismatches = listMismatches(failure.build());
         boolean mayHaveSuspect = omitted == null && includesSuspect(failure);
-        List<String> quarantinedNames = candidates.listQuarantinedTests(failure.build());
         return tests.stream()
-                .filter(test -> !quarantinedNames.contains(test.name()))
+                .filter(test -> !candidates.isQuarantined(failure.build(), test))
                 .filter(test -> !failure.build().getRecord().isContradictedOn(test.target())
                         && !(mayHaveSuspect && getChange().hasDependencyOn(test.target()))
                         && mismatches.stream()

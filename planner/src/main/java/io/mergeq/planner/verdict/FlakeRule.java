@@ -65,10 +65,10 @@ public final class FlakeRule {
                                         test.target().isEmpty() || test.target().equals(target)))) {
             return List.of();
         }
-        List<String> quarantinedNames =
-                queue.getControls().testQuarantines().listTests(build.spec().id());
         List<FailedTest> otherTests = tests.stream()
-                .filter(test -> !quarantinedNames.contains(test.name()))
+                .filter(test -> !queue.getControls()
+                        .testQuarantines()
+                        .coversTest(build.spec().id(), test))
                 .toList();
         // A quarantined test is the cause only if the command ignores the quarantine.
         return otherTests.isEmpty() ? tests : otherTests;

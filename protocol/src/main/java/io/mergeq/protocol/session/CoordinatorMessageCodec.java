@@ -84,7 +84,11 @@ public final class CoordinatorMessageCodec {
                 .addAllCheckTargets(request.checkTargets())
                 .addAllReusedTargets(request.reusedTargets())
                 .addAllQuarantinedTests(request.quarantinedTests())
+                .setReusedCommandDigest(request.reusedCommandDigest())
                 .setFundedAtMs(request.fundedAtMs());
+        request.quarantinedTargets()
+                .forEach((test, targets) ->
+                        builder.addQuarantinedTargetsBuilder().setTest(test).addAllTargets(targets));
         request.landedReferences().forEach(id -> builder.addLandedReferences(id.value()));
         for (BuildRequest.Member member : request.groupMembers()) {
             builder.addGroupMembersBuilder()
@@ -123,7 +127,12 @@ public final class CoordinatorMessageCodec {
                         .toList(),
                 message.hasSource() ? decodeSource(message.getSource()) : BuildSource.DEFAULT,
                 message.getReusedTargetsList(),
-                message.getQuarantinedTestsList());
+                message.getQuarantinedTestsList(),
+                message.getQuarantinedTargetsList().stream()
+                        .collect(Collectors.toMap(
+                                SessionProto.BuildRequest.QuarantinedTargets::getTest,
+                                entry -> List.copyOf(entry.getTargetsList()))),
+                message.getReusedCommandDigest());
     }
 
     private static SessionProto.BuildRequest.Source encodeSource(BuildSource source) {

@@ -34,6 +34,9 @@ final class BuildEnvironment {
                         "MERGEQ_QUARANTINED_TESTS_FILE",
                         workspace.getQuarantinedTestsFile().toString()),
                 Map.entry(
+                        "MERGEQ_QUARANTINED_TARGETS_FILE",
+                        workspace.getQuarantinedTargetsFile().toString()),
+                Map.entry(
                         "MERGEQ_FAILED_TARGETS_FILE",
                         workspace.getFailedTargetsFile().toString()),
                 Map.entry(

@@ -44,6 +44,7 @@ final class BuildRunner {
             createReport(BuildResult.CANCELLED, "git reported damage in the worker's mirror");
 
     private final Optional<String> defaultCommand;
+    private final List<String> variables;
     private final Duration timeout;
     private final WorkerRepository repository;
     private final CommitFetcher fetcher;
@@ -55,14 +56,16 @@ final class BuildRunner {
     private record BuildContext(
             BuildRequest request, Workspace workspace, BuildOrigins origins, BuildControl control, BoundedLog log) {}
 
-    /** Creates a runner for one queue. {@code defaultCommand} builds a request without a job. */
+    /** Creates a runner for one queue. {@code defaultCommand} builds a request without a job, and {@code variables} are those of the sandbox. */
     BuildRunner(
             Optional<String> defaultCommand,
+            List<String> variables,
             Duration timeout,
             WorkerRepository repository,
             CommitFetcher fetcher,
             Executor threads) {
         this.defaultCommand = defaultCommand;
+        this.variables = variables;
         this.timeout = timeout;
         this.repository = repository;
         this.fetcher = fetcher;
@@ -255,7 +258,8 @@ final class BuildRunner {
 
     private BuildReport runCommand(BuildContext build, BuildCommits commits, String command, TestListener tests)
             throws IOException, InterruptedException {
-        BuildRequest request = build.request;
+        CommandIdentity identity = new CommandIdentity(command, variables);
+        BuildRequest request = identity.restoreTargets(build.request, build.log);
         Workspace workspace = build.workspace;
         BuildControl control = build.control;
         try (WatchdogClient.Session session = watchdog.startWatchdog(workspace)) {
@@ -281,7 +285,7 @@ final class BuildRunner {
             TestReportCollector collector = new TestReportCollector(workspace, command, request.targets(), tests);
             CommandOutcome outcome =
                     collector.watchCommand(threads, () -> session.runCommand(environment, control, build.log));
-            return collector.addResults(toReport(outcome, workspace), build.log);
+            return identity.addDigest(collector.addResults(toReport(outcome, workspace), build.log));
         } catch (GitException e) {
             if (CheckoutErrors.hasPendingSettings(e)) {
                 return createReport(BuildResult.CANCELLED, String.valueOf(e.getMessage()));

@@ -215,6 +215,7 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
             WorkerRepository repository = repositories.openRepository(request.source());
             BuildRunner runner = new BuildRunner(
                     Optional.ofNullable(request.source().command()).or(config::command),
+                    config.sandbox().variables(),
                     Optional.ofNullable(request.source().timeoutMs())
                             .map(Duration::ofMillis)
                             .orElse(config.timeout()),

@@ -123,6 +123,10 @@ final class Workspace {
         return getBuildDirectory().resolve("quarantined-tests");
     }
 
+    Path getQuarantinedTargetsFile() {
+        return getBuildDirectory().resolve("quarantined-targets");
+    }
+
     Path getFailedTargetsFile() {
         return getBuildDirectory().resolve("failed-targets");
     }
@@ -257,6 +261,7 @@ final class Workspace {
                 getScriptFile(), ShellScript.formatProgramExport(command) + ShellScript.createJobScript(command));
         Files.write(getTargetsFile(), targets);
         Files.write(getQuarantinedTestsFile(), addUnmaskedNames(request.quarantinedTests()));
+        Files.write(getQuarantinedTargetsFile(), addUnmaskedNames(request.listQuarantinedPairs()));
         Files.createFile(getFailedTargetsFile());
         Files.createFile(getErrorLocationsFile());
     }

@@ -46,6 +46,8 @@ final class ExecutorFixture implements AutoCloseable {
     private List<BuildRequest.Member> groupMembers = List.of();
     private List<String> quarantinedTests = List.of("Cart#adds an item", "目标#b");
     private List<String> checkTargets = List.of();
+    private List<String> reusedTargets = List.of();
+    private String reusedCommandDigest = "";
 
     record StartedBuild(BuildId id, BuildExecutor.RunningBuild control, CompletableFuture<BuildReport> report) {
         BuildReport awaitReport() {
@@ -134,8 +136,10 @@ final class ExecutorFixture implements AutoCloseable {
                 checkTargets,
                 groupMembers,
                 source,
-                List.of(),
-                quarantinedTests);
+                reusedTargets,
+                quarantinedTests,
+                Map.of("Cart#adds an item", List.of("cart", "shop")),
+                reusedCommandDigest);
         CompletableFuture<BuildReport> report = new CompletableFuture<>();
         return new StartedBuild(
                 id, executor.startBuild(request, loop.getNowMs() + LONG_DURATION.toMillis(), report::complete), report);
@@ -162,6 +166,11 @@ final class ExecutorFixture implements AutoCloseable {
         groupMembers = Stream.of(ids)
                 .map(id -> new BuildRequest.Member(new ChangeId(id), 0, List.of("//a:b")))
                 .toList();
+    }
+
+    void setReusedTarget(String target, String commandDigest) {
+        reusedTargets = List.of(target);
+        reusedCommandDigest = commandDigest;
     }
 
     void setCheckTargets(String... targets) {

@@ -79,7 +79,8 @@ class TestReportCollectorTest {
         BuildReport report = build.awaitReport();
 
         assertThat(report.failedTargets()).containsExactly(FIRST);
-        assertThat(report.testResults()).isEqualTo(new TestResults(List.of(FAILURE), List.of(SECOND), true, true));
+        assertThat(report.testResults().withCommandDigest(""))
+                .isEqualTo(new TestResults(List.of(FAILURE), List.of(SECOND), true, true));
         assertThat(fixture.getStoredTests(build).tests())
                 .containsExactly(
                         new BuildTests.Test(FIRST, "Cart#adds", BuildTests.TestResult.FAILED, 0, "expected 3"),
@@ -174,6 +175,25 @@ class TestReportCollectorTest {
 
         assertThat(report.failedTargets()).containsExactly(FIRST);
         assertThat(report.testResults().isReusable()).isEqualTo(expectsReuse);
+    }
+
+    @Test
+    void skipsATargetOnlyIfTheSameCommandHasPassedIt() throws IOException {
+        String script = "report passed \"$first\"; grep -c . \"$MERGEQ_TARGETS_FILE\"";
+        fixture.setReusedTarget(
+                "reused", startBuild(script).awaitReport().testResults().commandDigest());
+        String mainline = remote.resolveRevision("main");
+
+        assertThat(fixture.getLog(fixture.startBuild(mainline))).endsWith("\n2\nmergeq: passed\n");
+        RequiredJob job = new RequiredJob("test", "sh build.sh --strict", List.of(), List.of());
+        assertThat(fixture.getLog(fixture.startJob(job, BuildKind.SPECULATIVE, mainline)))
+                .endsWith("\n3\nmergeq: passed\n");
+    }
+
+    @Test
+    void commandGetsTheTargetsOfQuarantinedTests() throws IOException {
+        assertThat(fixture.getLog(startBuild("cat \"$MERGEQ_QUARANTINED_TARGETS_FILE\"")))
+                .contains("\ncart\tCart#adds an item\nshop\tCart#adds an item\n");
     }
 
     @Test
