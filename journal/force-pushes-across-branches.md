@@ -18,6 +18,8 @@ mainline lacks, also fetches the default branch and compares. A usual backport h
 
 ## Limits
 
-- A force-push of another branch counts only for that branch's queue. `RevertedContentTest.refusesCommitThatAForcePushRemovedFromAnotherQueuesBranch` is expected to fail.
-- Until the record exists, the check finds removed commits of the default branch, but not the original commits of a removed squashed change.
-- A change that is already pending in another queue is not checked again.
+Release 0.6 had these, which are [fixed](bugs/force-push-binds-only-own-queue.md):
+
+- A force-push of another branch counted only for that branch's queue.
+- Until the record existed, the check missed the original commits of a removed squashed change.
+- A change that was already pending in another queue was not checked again.

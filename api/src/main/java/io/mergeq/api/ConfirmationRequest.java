@@ -19,6 +19,11 @@ public record ConfirmationRequest(
         }
     }
 
-    /** The result of a request. {@code confirmed} omits the changes that needed no confirmation. */
-    public record Response(List<String> confirmed) {}
+    /**
+     * The result of a request.
+     *
+     * @param confirmed omits the changes that needed no confirmation
+     * @param skipped the changes that {@code all} does not cover, because their branch has moved, is deleted or cannot be read; absent if there are none
+     */
+    public record Response(List<String> confirmed, @Nullable List<String> skipped) {}
 }

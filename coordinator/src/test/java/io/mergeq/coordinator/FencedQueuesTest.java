@@ -8,7 +8,10 @@ import com.google.common.collect.Iterables;
 import io.mergeq.api.AddQueueRequest;
 import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.ChangeState;
+import io.mergeq.api.ConfirmationRequest;
 import io.mergeq.api.MainlineStatus;
+import io.mergeq.api.QueueNames;
+import io.mergeq.api.RevertRequest;
 import io.mergeq.api.client.BackupClient;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.config.ClusterDefinition;
@@ -267,6 +270,62 @@ class FencedQueuesTest {
         try (CoordinatorNode unused = startRestoredNode(backup)) {
             client.cancelChange("in-tools");
             client.getQueues().removeQueue("tools");
+        }
+    }
+
+    @Test
+    void restoredQueueOfARepositoryThatIsGoneIsRemovedAsTheRefusalAdvises() throws IOException {
+        Path backup = directory.resolve("backup.zip");
+        tools.createBranch("child", "in-tools", Map.of("b", "b"));
+        try (CoordinatorNode unused = CoordinatorNode.start(config)) {
+            client.forQueue("tools").submitBranch(new BranchSubmitRequest("child", "child"));
+            new BackupClient(cluster.createClientConfig()).downloadBackup(backup, BackupArchive::verifyArchive);
+        }
+        Files.move(Path.of(tools.getUrl()), directory.resolve("gone.git"));
+
+        try (CoordinatorNode unused = startRestoredNode(backup)) {
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThatThrownBy(() -> clientWithFewRetries.cancelChange("in-tools"))
+                            .hasMessageContaining("mergeq queue remove tools --force"));
+            assertThat(client.getQueues()
+                            .removeQueue("tools", /* isForced= */ true)
+                            .queues())
+                    .hasSize(1);
+            assertThat(List.of("in-tools", "child"))
+                    .map(id -> client.getChange(id).state())
+                    .containsOnly(ChangeState.CANCELLED);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void confirmationOfAllChangesSkipsOneWhoseBranchHasMoved(boolean isDeleted) throws IOException {
+        Path backup = directory.resolve("backup.zip");
+        try (CoordinatorNode unused = CoordinatorNode.start(config)) {
+            new BackupClient(cluster.createClientConfig()).downloadBackup(backup, BackupArchive::verifyArchive);
+        }
+        main.createBranch("in-main", "in-main", Map.of("a", "replaced"));
+        if (isDeleted) {
+            main.getRemoteGit().runCommand("branch", "-D", "in-main");
+        }
+
+        try (CoordinatorNode unused = startRestoredNode(backup)) {
+            assertThat(client.forQueue(QueueNames.ALL).confirmChanges(new ConfirmationRequest(null, true)))
+                    .isEqualTo(new ConfirmationRequest.Response(List.of("in-tools"), List.of("in-main")));
+            assertThat(client.confirmChanges(new ConfirmationRequest(List.of("in-main"), null))
+                            .confirmed())
+                    .containsExactly("in-main");
+        }
+    }
+
+    @Test
+    void revertOfAnEmptyChangeDoesNotDenyThatItsEditsHaveLanded() throws IOException {
+        try (CoordinatorNode unused = CoordinatorNode.start(config)) {
+            main.getRemoteGit().runCommand("branch", "again", TestRemote.MAINLINE);
+            client.submitBranch(new BranchSubmitRequest("again", "again"));
+
+            assertThatThrownBy(() -> client.revertChange("again", new RevertRequest("revert", null)))
+                    .hasMessageContainingAll("may be on the mainline", "already on the mainline");
         }
     }
 

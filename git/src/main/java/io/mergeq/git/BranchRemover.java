@@ -1,5 +1,6 @@
 package io.mergeq.git;
 
+import io.mergeq.git.landing.PushRefusal;
 import java.util.List;
 
 /** Deletes a branch of the remote by compare-and-swap. */
@@ -13,7 +14,7 @@ public record BranchRemover(Mirror mirror) {
                 .runUnchecked(
                         "--force-with-lease=" + ref + ":" + commit + "\0:" + ref + "\0",
                         List.of("push", "--porcelain", "--no-verify", Mirror.REMOTE));
-        if (push.exitStatus() != 0 && !push.output().contains("rejected]")) {
+        if (push.exitStatus() != 0 && PushRefusal.findRejection(push).isEmpty()) {
             throw push.toException();
         }
         return push.exitStatus() == 0;

@@ -48,8 +48,14 @@ public final class QueueSettingsClient {
 
     /** Returns the queues that were removed: {@code name}, and those of its pattern. */
     public QueueList removeQueue(String name) {
+        return removeQueue(name, /* isForced= */ false);
+    }
+
+    /** With {@code isForced}, it first cancels the changes of the queues, even if they may have landed on a remote that is gone. */
+    public QueueList removeQueue(String name, boolean isForced) {
         QueueList queues = listQueues(name, null);
-        ApiRequest request = createControl("/v1/queue/remove", name, Map.of());
+        ApiRequest request =
+                createControl("/v1/queue/remove", name, Map.of()).withParameter("force", isForced ? "true" : null);
         try {
             return transport.sendRequest(request, QueueList.class);
         } catch (ApiException e) {

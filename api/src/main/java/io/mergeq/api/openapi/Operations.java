@@ -216,7 +216,9 @@ final class Operations {
                     null,
                     QueueList.class,
                     QUEUE,
-                    CONTROL_VERSION),
+                    CONTROL_VERSION,
+                    createQuery(
+                            "force", boolean.class, "Whether to cancel the queue's changes first, without its remote")),
             createPost(
                     "/v1/change-cancellations",
                     "cancelChanges",

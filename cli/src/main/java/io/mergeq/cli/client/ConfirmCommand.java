@@ -9,6 +9,7 @@ import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.QueueSelectionOptions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,10 +45,14 @@ public final class ConfirmCommand implements Callable<Integer> {
                 .forQueue(queues.getName())
                 .confirmChanges(confirmsAll ? new ConfirmationRequest(null, true) : new ConfirmationRequest(ids, null));
         output.printResponse(response, writer -> {
-            if (response.confirmed().isEmpty()) {
+            if (response.confirmed().isEmpty() && response.skipped() == null) {
                 writer.println("No change needed a confirmation.");
             }
             response.confirmed().forEach(id -> writer.println(id + " confirmed"));
+            Objects.requireNonNullElse(response.skipped(), List.<String>of())
+                    .forEach(id -> writer.println(id
+                            + " stays held: its branch has moved, is deleted or cannot be read, so a lost submission"
+                            + " may have replaced it. Run 'mergeq confirm " + id + "' or 'mergeq cancel " + id + "'."));
         });
         return ExitStatus.SUCCESS;
     }

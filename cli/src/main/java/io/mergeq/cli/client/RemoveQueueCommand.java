@@ -8,6 +8,7 @@ import io.mergeq.cli.TerminalText;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code mergeq queue remove}. */
@@ -15,6 +16,12 @@ import picocli.CommandLine.Parameters;
 final class RemoveQueueCommand implements Callable<Integer> {
     @Parameters(paramLabel = "NAME", description = "The queue.")
     private String name = "";
+
+    @Option(
+            names = "--force",
+            description =
+                    "Cancel its changes and release its CI runs first, without its remote. Only for a repository that is gone for good.")
+    private boolean isForced;
 
     @Mixin
     private ClientOptions clientOptions = new ClientOptions();
@@ -24,7 +31,7 @@ final class RemoveQueueCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        QueueList removed = clientOptions.createClient().getQueues().removeQueue(name);
+        QueueList removed = clientOptions.createClient().getQueues().removeQueue(name, isForced);
         output.printResponse(
                 removed,
                 writer -> removed.queues()

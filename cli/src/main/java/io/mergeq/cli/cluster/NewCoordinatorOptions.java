@@ -77,6 +77,12 @@ final class NewCoordinatorOptions {
                 }
             }
             Path nodeDirectory = editor.addCoordinator(peer, removedNames);
+            if (editor.isLocalCluster()) {
+                // A worker reads the coordinators' addresses only at its start.
+                LocalCluster cluster = LocalCluster.load(directory);
+                cluster.restartNodes(cluster.listNodes(NodeRole.WORKER))
+                        .forEach(name -> output.getErrorWriter().println("Restarted " + name));
+            }
             for (Path file : editor.listTrustFiles(false)) {
                 output.getErrorWriter()
                         .printf(
@@ -106,6 +112,6 @@ final class NewCoordinatorOptions {
                 "2. Copy %s to %s, and run in the copy: mergeq coordinator --config coordinator.yaml%n",
                 result.directory(), result.host());
         writer.println(
-                "3. Give the workers and users their updated configuration and ca.pem. Workers read them at their next start.");
+                "3. Give the workers and users their updated configuration and ca.pem. Restart the workers before you remove the last coordinator that they know.");
     }
 }

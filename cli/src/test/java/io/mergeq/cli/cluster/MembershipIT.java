@@ -36,8 +36,10 @@ class MembershipIT {
         try (ProcessCluster cluster = ProcessCluster.start(root)) {
             assertChangeLands(createClient(), "first");
 
-            runMergeq("cluster", "replace-coordinator", "coordinator-1", "--data-dir", root)
-                    .assertSuccess();
+            assertThat(runMergeq("cluster", "replace-coordinator", "coordinator-1", "--data-dir", root)
+                            .assertSuccess()
+                            .standardError())
+                    .contains("Restarted worker-1");
             LocalCluster.load(new ClusterDirectory(root)).startNodes(NodeLifetime.OWNED);
             assertChangeLands(createClient(), "second");
             assertThat(runMergeq("cluster", "recover", "coordinator-3", "--data-dir", root)

@@ -5,15 +5,11 @@ import com.google.common.collect.Lists;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.control.EpochCommands;
+import io.mergeq.coordinator.control.QueueEnding;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
-import io.mergeq.core.command.MainlineCommand;
-import io.mergeq.core.model.BuildReport;
-import io.mergeq.core.model.BuildResult;
-import io.mergeq.core.model.LandingIntent;
 import io.mergeq.core.model.LandingPause;
-import io.mergeq.core.model.MainlineRollback;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.RulesVersion;
 import io.mergeq.core.state.ClusterView;
@@ -23,7 +19,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -143,8 +138,7 @@ public final class RestoredQueue implements Closeable {
     /** Cancels the changes of all queues of other repositories, and removes those queues, so that the cluster never contacts them. */
     public void removeOtherRepositories() {
         streamQueuesOfOtherRepositories().toList().forEach(queue -> {
-            applyCommands(Lists.transform(
-                    createEndCommands(queue), command -> Command.InQueue.addressCommand(queue.getName(), command)));
+            applyCommands(QueueEnding.createCommands(queue, ACTOR));
             replacedPauses.remove(queue.getName());
         });
         applyCommands(Lists.transform(listQueuesOfOtherRepositories(), name -> new Control.RemoveQueue(name, ACTOR)));
@@ -155,30 +149,6 @@ public final class RestoredQueue implements Closeable {
     private Stream<QueueView> streamQueuesOfOtherRepositories() {
         return store.getView().getCluster().getQueues().stream()
                 .filter(queue -> !queue.getSettings().repository().isEmpty());
-    }
-
-    /** Ends the work of {@code queue} that a new epoch leaves: its intent, its rollback, its changes, and its runs on the team's CI. */
-    private static List<Command> createEndCommands(QueueView queue) {
-        List<Command> commands = new ArrayList<>();
-        LandingIntent intent = queue.getMainline().getIntent();
-        if (intent != null) {
-            commands.add(new MainlineCommand.AbandonLanding(intent.id(), "the restore removes the queue"));
-        }
-        MainlineRollback rollback = queue.getMainline().getRollbacks().openRollback();
-        if (rollback != null) {
-            commands.add(
-                    new Control.ResolveRollback(rollback.remoteCommit(), MainlineRollback.Action.ACCEPT_LOSS, ACTOR));
-        }
-        queue.getPendingAndHeldChanges()
-                .forEach(change ->
-                        commands.add(new Command.CancelChange(change.getId(), ACTOR, /* administrator= */ true)));
-        queue.getLedger()
-                .listCiRuns()
-                .forEach(run -> commands.add(new Command.FinishCiRun(
-                        run.getId(),
-                        BuildReport.of(BuildResult.CANCELLED),
-                        run.getRecord().ciBranch() != null)));
-        return commands;
     }
 
     private void applyCommands(List<Command> commands) {

@@ -2,7 +2,9 @@ package io.mergeq.coordinator.control;
 
 import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.QueueName;
 import io.mergeq.core.state.ClusterView;
 import io.mergeq.core.state.QueueView;
 import java.util.List;
@@ -16,7 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class CancellationCheck {
     private CancellationCheck() {}
 
+    /** Returns none if {@code commands} remove a queue, because an operator has then given up its remote. */
     static List<Command> listCancellations(List<Command> commands) {
+        if (commands.stream()
+                .anyMatch(command -> command instanceof Command.ApplyControl request
+                        && request.control() instanceof Control.RemoveQueue)) {
+            return List.of();
+        }
         return commands.stream()
                 .filter(command -> findCancelledId(command) != null)
                 .toList();
@@ -33,7 +41,11 @@ final class CancellationCheck {
                         ServiceUnavailableException.Reason.UNAVAILABLE,
                         "change " + id + " may have landed since the restore or recovery, so it cannot be cancelled"
                                 + " until the leader has taken the fence"
-                                + (remoteError == null ? "" : ": " + remoteError));
+                                + (remoteError == null ? "" : ": " + remoteError)
+                                + (remoteError == null || queue.getName().equals(QueueName.DEFAULT)
+                                        ? ""
+                                        : "; if the repository is gone for good, run 'mergeq queue remove "
+                                                + queue.getName() + " --force'"));
             }
         }
     }

@@ -5,17 +5,25 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ConfirmationRequest;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.auth.RepositoryRights.Level;
+import io.mergeq.coordinator.queues.QueueDirectory;
+import io.mergeq.coordinator.queues.QueueServices;
 import io.mergeq.coordinator.reporting.ChangeReader;
 import io.mergeq.coordinator.submission.ChangeConfirmer;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.FinalState;
 import io.mergeq.core.model.Submission;
 import io.mergeq.core.model.Verdict;
+import io.mergeq.git.GitException;
+import io.mergeq.git.submission.AcceptedBranch;
+import io.mergeq.git.submission.MovedBranches;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /** Confirms the changes that a restore or a recovery has held. */
-record ConfirmationRoutes(QueueAccess access) {
+record ConfirmationRoutes(QueueAccess access, QueueDirectory queues) {
     void registerRoutes(ApiRouter router) {
         router.addPost("/v1/change-confirmations", this::confirmChanges, "queue");
     }
@@ -27,9 +35,16 @@ record ConfirmationRoutes(QueueAccess access) {
     private ConfirmationRequest.Response confirmChanges(ApiCall call) {
         List<String> requestedIds = call.readBody(ConfirmationRequest.class).changes();
         List<ChangeId> confirmedIds = new ArrayList<>();
+        Set<ChangeId> skippedIds = new LinkedHashSet<>();
         if (requestedIds == null) {
             for (QueueAccess.Grant queue : access.openQueues(call, Level.READ)) {
-                confirmedIds.addAll(createConfirmer(queue, call).confirmAllChanges());
+                ChangeConfirmer confirmer = createConfirmer(queue, call);
+                List<Submission> changes = confirmer.listUnconfirmedChanges();
+                skippedIds.addAll(findMovedBranches(queue, changes));
+                confirmedIds.addAll(confirmer.confirmChanges(changes.stream()
+                        .map(change -> change.spec().id())
+                        .filter(id -> !skippedIds.contains(id))
+                        .toList()));
             }
         } else {
             var idsByQueue = access.groupChanges(call, Lists.transform(requestedIds, ChangeId::new), (id, error) -> {
@@ -41,7 +56,26 @@ record ConfirmationRoutes(QueueAccess access) {
             idsByQueue.forEach((queue, ids) ->
                     confirmedIds.addAll(createConfirmer(queue, call).confirmChanges(ids)));
         }
-        return new ConfirmationRequest.Response(Lists.transform(confirmedIds, ChangeId::value));
+        return new ConfirmationRequest.Response(
+                Lists.transform(confirmedIds, ChangeId::value),
+                skippedIds.isEmpty()
+                        ? null
+                        : skippedIds.stream().map(ChangeId::value).toList());
+    }
+
+    /**
+     * A lost submission of the same branch may have replaced such a change. It cannot be repeated if it has landed and the branch has moved on,
+     * so nothing else cancels the change again. A repository that does not answer leaves the same doubt.
+     */
+    private List<ChangeId> findMovedBranches(QueueAccess.Grant queue, List<Submission> changes) {
+        Optional<QueueServices> services = changes.isEmpty() ? Optional.empty() : queues.findServices(queue.getName());
+        try {
+            return services.isEmpty()
+                    ? List.of()
+                    : MovedBranches.findChanges(services.get().getMirror(), AcceptedBranch.fromSubmissions(changes));
+        } catch (GitException e) {
+            return Lists.transform(changes, change -> change.spec().id());
+        }
     }
 
     /** Throws if one of {@code ids} cannot land or belongs to another user. */

@@ -175,7 +175,7 @@ public final class HttpServer implements AutoCloseable {
         BranchRoutes branches = new BranchRoutes(access, pendingLimits, queues);
         branches.registerRoutes(router);
         new RevertRoutes(access, queues, branches).registerRoutes(router);
-        new ConfirmationRoutes(access).registerRoutes(router);
+        new ConfirmationRoutes(access, queues).registerRoutes(router);
         new CiCheckRoutes(service, access).registerRoutes(router);
         new CiTrialRoutes(access).registerRoutes(router);
         new CiRunRoutes(access).registerRoutes(router);

@@ -14,15 +14,18 @@ import io.mergeq.api.mapping.QueueMapper;
 import io.mergeq.config.RepositoryUrls;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.auth.RepositoryRights.Level;
+import io.mergeq.coordinator.control.QueueEnding;
 import io.mergeq.coordinator.monitoring.QueueMetrics;
 import io.mergeq.coordinator.monitoring.QueueMonitor;
 import io.mergeq.coordinator.queues.QueueDirectory;
 import io.mergeq.coordinator.reporting.QueueDescriber;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
+import io.mergeq.core.command.Rejection;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.QueueSettings;
 import io.mergeq.core.state.QueueView;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -46,7 +49,7 @@ record QueueSettingsRoutes(
                 "queue");
         router.addPost("/v1/queues", this::addQueue, "control_version");
         router.addPost("/v1/queue/settings", this::updateQueue, "queue", "control_version");
-        router.addPost("/v1/queue/remove", this::removeQueue, "queue", "control_version");
+        router.addPost("/v1/queue/remove", this::removeQueue, "queue", "control_version", "force");
     }
 
     private QueueList listQueues(ApiCall call) {
@@ -136,9 +139,45 @@ record QueueSettingsRoutes(
         List<QueueDetail> removed = service.readState(
                         queue -> describer.describeQueues(selection.streamQueues(queue.getCluster())))
                 .join();
-        Commands.commitCommand(
-                service, new Command.ApplyControl(new Control.RemoveQueue(name, call.getUserName()), version));
+        List<Command> commands = new ArrayList<>(isForced(call) ? createEndCommands(name, version, call) : List.of());
+        commands.add(new Command.ApplyControl(new Control.RemoveQueue(name, call.getUserName()), version));
+        // The end of one change or run can end another, whose own command is then rejected.
+        service.executeCommands(commands).join().get(commands.size() - 1).ifPresent(rejection -> {
+            // The client repeats the request until the cancelled builds have stopped.
+            throw isForced(call)
+                            && !name.equals(QueueName.DEFAULT)
+                            && rejection.reason() == Rejection.Reason.INVALID_ARGUMENT
+                    ? new ApiException(ErrorCode.UNAVAILABLE, rejection.message())
+                    : Commands.convertRejection(rejection);
+        });
         return new QueueList(removed);
+    }
+
+    private static boolean isForced(ApiCall call) {
+        String value = Objects.requireNonNullElse(call.findParameter("force"), "false");
+        if (!value.matches("true|false")) {
+            throw ApiException.forField("force", "must be true or false");
+        }
+        return value.equals("true");
+    }
+
+    /** These commands have no control version, so a delayed request is refused here, before it ends the work of a queue that was added again. */
+    private List<Command> createEndCommands(QueueName name, long version, ApiCall call) {
+        if (name.equals(QueueName.DEFAULT)) {
+            return List.of();
+        }
+        String actor = call.getUserName();
+        return service.readState(view -> view.getControlVersion() != version
+                        ? Optional.<List<Command>>empty()
+                        : Optional.of(view.getCluster().getQueues().stream()
+                                .filter(queue -> name.equals(queue.getName())
+                                        || name.equals(queue.getSettings().parent()))
+                                .flatMap(queue -> QueueEnding.createCommands(queue, actor).stream())
+                                .toList()))
+                .join()
+                .orElseThrow(() -> new ApiException(
+                        ErrorCode.STALE_CONTROL,
+                        "another control has followed control_version " + version + "; repeat the command"));
     }
 
     /** Settings spend the cluster's budget and run commands on its machines, so the rights to one repository do not suffice. */

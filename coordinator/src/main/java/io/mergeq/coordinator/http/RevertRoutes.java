@@ -12,6 +12,7 @@ import io.mergeq.coordinator.queues.QueueServices;
 import io.mergeq.coordinator.submission.ChangeConfirmer;
 import io.mergeq.coordinator.submission.RevertService;
 import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.FailureReason;
 import io.mergeq.core.model.FinalChange;
 import io.mergeq.core.model.Verdict;
 import java.util.Optional;
@@ -47,6 +48,13 @@ record RevertRoutes(QueueAccess access, QueueDirectory queues, BranchRoutes bran
         FinalChange change = queue.service().getHistory().findChange(id);
         if (change == null) {
             throw createRefusal(id, "has not landed; to withdraw it, run 'mergeq cancel'");
+        } else if (change.outcome().verdict() instanceof Verdict.Failed failure
+                && failure.reason() == FailureReason.EMPTY_DIFF) {
+            // Its edits can be on the mainline: under another id, or under this one if a restore has lost the landing.
+            throw createRefusal(
+                    id,
+                    "has no landing of its own on record, but its edits may be on the mainline (" + failure.message()
+                            + "); revert the change that has them, or run 'git revert' on its commit and submit the result");
         } else if (!(change.outcome().verdict() instanceof Verdict.Landed landing)) {
             throw createRefusal(id, "did not land, so there is nothing to revert");
         } else if (landing.commit() == null) {

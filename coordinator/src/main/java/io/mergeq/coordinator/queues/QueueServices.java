@@ -33,6 +33,7 @@ import io.mergeq.coordinator.pullrequests.PullRequestService;
 import io.mergeq.coordinator.pullrequests.StaleChangeCanceller;
 import io.mergeq.coordinator.shadow.MergeFollower;
 import io.mergeq.coordinator.submission.BranchService;
+import io.mergeq.coordinator.submission.OtherQueuesReader;
 import io.mergeq.coordinator.targets.TargetCacheUpdater;
 import io.mergeq.coordinator.tasks.TaskGroup;
 import io.mergeq.core.model.FinalChange;
@@ -95,10 +96,14 @@ public final class QueueServices implements Closeable {
                         () -> node.directories().openSandbox(config.sandbox()),
                         node.targetCommands(),
                         Ticker.systemTicker()));
-        this.inspector = new MainlineInspector(mirror, targets, id -> {
-            FinalChange change = service.getHistory().findChange(id);
-            return change != null && change.outcome().sequence() >= queue.firstSequence() ? change : null;
-        });
+        this.inspector = new MainlineInspector(
+                mirror,
+                targets,
+                id -> {
+                    FinalChange change = service.getHistory().findChange(id);
+                    return change != null && change.outcome().sequence() >= queue.firstSequence() ? change : null;
+                },
+                () -> OtherQueuesReader.readOtherQueues(service));
         this.options = LandingOptions.fromConfig(config).forQueue(mirror.getRefs());
         this.landingQueue = LandingQueue.of(service);
         this.lineage = QueueLineage.computeLineage(node.getClusterLineage(), queue.name(), queue.firstSequence());

@@ -5,6 +5,7 @@ import io.mergeq.api.ApiLimits;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.Submission;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
 import java.util.List;
@@ -18,30 +19,31 @@ import java.util.stream.Stream;
  */
 public record ChangeConfirmer(QueueService service, String actor, boolean administrator) {
     public List<ChangeId> confirmChanges(List<ChangeId> ids) {
-        return confirmSelection(
-                queue -> ids.stream().distinct().map(queue::findUndecidedChange).filter(Objects::nonNull));
+        List<ChangeId> selectedIds = Lists.transform(
+                selectSubmissions(queue ->
+                        ids.stream().distinct().map(queue::findUndecidedChange).filter(Objects::nonNull)),
+                submission -> submission.spec().id());
+        for (List<ChangeId> part : Lists.partition(selectedIds, ApiLimits.MAX_BATCH_SIZE)) {
+            service.executeCommand(new Control.ConfirmChanges(List.copyOf(part), actor))
+                    .join();
+        }
+        return selectedIds;
     }
 
-    public List<ChangeId> confirmAllChanges() {
-        return confirmSelection(queue -> queue.getPendingAndHeldChanges().stream());
+    public List<Submission> listUnconfirmedChanges() {
+        return selectSubmissions(queue -> queue.getPendingAndHeldChanges().stream());
     }
 
-    private List<ChangeId> confirmSelection(Function<QueueView, Stream<PendingChange>> selector) {
+    private List<Submission> selectSubmissions(Function<QueueView, Stream<PendingChange>> selector) {
         if (!service.hasPredecessor()) {
             return List.of();
         }
-        List<ChangeId> ids = service.readQueue((queue, submissions) -> selector.apply(queue)
+        return service.readQueue((queue, submissions) -> selector.apply(queue)
                         .filter(PendingChange::isUnconfirmed)
-                        .map(PendingChange::getId)
-                        .filter(id -> administrator
-                                || Objects.requireNonNull(submissions.findSubmission(id))
-                                        .submitter()
-                                        .equals(actor))
+                        .map(change -> Objects.requireNonNull(submissions.findSubmission(change.getId())))
+                        .filter(submission ->
+                                administrator || submission.submitter().equals(actor))
                         .toList())
                 .join();
-        for (List<ChangeId> part : Lists.partition(ids, ApiLimits.MAX_BATCH_SIZE)) {
-            service.executeCommand(new Control.ConfirmChanges(part, actor)).join();
-        }
-        return ids;
     }
 }

@@ -8,12 +8,9 @@ import io.mergeq.core.command.Rejection;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.FinalChange;
 import io.mergeq.core.model.LandingIntent;
-import io.mergeq.core.model.QueueName;
-import io.mergeq.core.state.QueueView;
 import io.mergeq.core.state.SubmissionLog;
 import io.mergeq.git.GitException;
-import io.mergeq.git.QueueRefs;
-import io.mergeq.git.submission.DefaultBranch;
+import io.mergeq.git.submission.OtherQueues;
 import io.mergeq.git.submission.SubmissionQueue;
 import java.util.List;
 import java.util.Optional;
@@ -67,29 +64,8 @@ record ReplicatedSubmissionQueue(QueueService service, MainlineRecorder recorder
     }
 
     @Override
-    public Optional<DefaultBranch> findDefaultBranch() {
-        return service.getQueueName().equals(QueueName.DEFAULT)
-                ? Optional.empty()
-                : service.readCopy((queue, submissions) -> findDefaultBranchOf(queue))
-                        .join();
-    }
-
-    private static Optional<DefaultBranch> findDefaultBranchOf(QueueView queue) {
-        if (queue.getSettings().usesDefaultRefs()) {
-            return Optional.empty();
-        }
-        return queue.getCluster().getQueues().stream()
-                .filter(other -> other.getSettings().usesDefaultRefs()
-                        && other.getSettings()
-                                .repository()
-                                .equals(queue.getSettings().repository()))
-                .findFirst()
-                .flatMap(other -> Optional.ofNullable(other.getMainline().getCommit())
-                        .map(commit -> new DefaultBranch(
-                                QueueRefs.fromSettings(other.getSettings()),
-                                commit,
-                                other.getMainline().getLastRewrite() != null
-                                        || queue.getCluster().getEpoch() != 0)));
+    public OtherQueues readOtherQueues() {
+        return OtherQueuesReader.readOtherQueues(service);
     }
 
     @Override

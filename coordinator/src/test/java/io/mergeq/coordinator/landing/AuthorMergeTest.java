@@ -186,6 +186,28 @@ class AuthorMergeTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ours", "ort"})
+    void pushedMergeThatEditsAFileOfAChangeLandsItOnlyWithItsHunks(String strategy) throws IOException {
+        String text = OwnDiffFixture.createText("line");
+        history.pushCommit("main", "main", Map.of("x/file", text));
+        String edited = text.replace("line 0", "feature");
+        String head = history.branches.submitNewBranch("work", "main", Map.of("x/file", edited));
+        remote.checkOutRevision("main");
+        remote.getCloneGit().runCommand("merge", "--no-ff", "--no-commit", "--strategy=" + strategy, head);
+        remote.writeFiles(Map.of("x/file", (strategy.equals("ours") ? text : edited).replace("line 7", "other")));
+        remote.commitAndPush("main", "Merge work");
+
+        history.recordMainline();
+
+        if (strategy.equals("ours")) {
+            history.resolveChange("work");
+            queue.assertFailed("work", FailureReason.MERGE_CONFLICT, "without its edits of x/file");
+        } else {
+            assertThat(queue.getVerdict("work")).isInstanceOf(Verdict.Landed.class);
+        }
+    }
+
     /** Merges {@code other} into {@code startPoint}, which must conflict, and pushes that with {@code files} to {@code branch}. */
     private void pushResolution(String branch, String startPoint, String other, Map<String, String> files)
             throws IOException {

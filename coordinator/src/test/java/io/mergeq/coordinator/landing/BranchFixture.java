@@ -15,7 +15,7 @@ import io.mergeq.git.PullRequestOrigin;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.submission.BranchRequest;
 import io.mergeq.git.submission.BranchSubmitter;
-import io.mergeq.git.submission.DefaultBranch;
+import io.mergeq.git.submission.OtherQueues;
 import io.mergeq.git.submission.SubmissionQueue;
 import io.mergeq.git.submission.SubmissionResult;
 import io.mergeq.git.targets.TargetAnalyzer;
@@ -138,8 +138,8 @@ final class BranchFixture implements SubmissionQueue {
     }
 
     @Override
-    public Optional<DefaultBranch> findDefaultBranch() {
-        return Optional.empty();
+    public OtherQueues readOtherQueues() {
+        return queue.otherQueues;
     }
 
     @Override

@@ -46,6 +46,7 @@ import io.mergeq.git.landing.FenceOwner;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.landing.RemoteRefs;
+import io.mergeq.git.submission.OtherQueues;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.testing.TestRemote;
 import io.mergeq.planner.attribution.FailureAttribution;
@@ -98,6 +99,7 @@ final class LandingFixture implements LandingQueue {
     /** Whether builds report that they restored reverted commits, as those of release 0.4 could. */
     boolean hasOldWorker;
 
+    OtherQueues otherQueues = OtherQueues.NONE;
     Optional<Instant> latestLandingTime = Optional.empty();
     PushSchedule schedule = new PushSchedule(Duration.ZERO);
 
@@ -235,7 +237,9 @@ final class LandingFixture implements LandingQueue {
         lander = new Lander(
                 this,
                 repositoryDecorator.apply(new GitLandingRepository(
-                        mirror, new MainlineInspector(mirror, analyzer, history::findChange), options)),
+                        mirror,
+                        new MainlineInspector(mirror, analyzer, history::findChange, () -> otherQueues),
+                        options)),
                 () -> Instant.ofEpochSecond(timeS.incrementAndGet()).plus(landerClockOffset),
                 schedule,
                 check,

@@ -3,9 +3,9 @@ package io.mergeq.coordinator.landing;
 import static io.mergeq.coordinator.landing.OwnDiffFixture.createText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeSpec;
@@ -20,6 +20,8 @@ import io.mergeq.git.GitChangeProto;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.QueueRefs;
 import io.mergeq.git.history.MoveRecords;
+import io.mergeq.git.submission.DefaultBranch;
+import io.mergeq.git.submission.OtherQueues;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
@@ -27,6 +29,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -322,36 +325,106 @@ class RevertedContentTest {
         assertThatThrownBy(() -> history.branches.submitBranch("work")).hasMessageContaining(secret);
     }
 
-    /** An open bug: see journal/force-pushes-across-branches.md. */
-    @Test
-    void refusesCommitThatAForcePushRemovedFromAnotherQueuesBranch() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesCommitThatAForcePushRemovedFromAnotherQueuesBranch(boolean isPending) throws IOException {
         String secret = history.pushCommit("work", "main", FEATURE);
-        remote.getRemoteGit().runCommand("branch", "release", "main");
-        Mirror release = queue.openMirror().withRefs(new QueueRefs("release", /* usesDefaultNames= */ false));
-        new MoveRecords(release).recordRemovedCommits(secret, release.fetchMainline());
-        assertThat(new MoveRecords(release).readRemovedCommits(release.fetchMainline()))
-                .hasSize(1);
         history.pushCommit("work", "work", CHILD);
+        if (isPending) {
+            history.branches.submitBranch("work");
+        }
 
-        Throwable refusal = catchThrowable(() -> history.branches.submitBranch("work"));
+        recordRemovalFromRelease(secret, List.of());
 
-        assertThatThrownBy(() -> assertThat(refusal).isNotNull())
-                .as("expected to fail")
-                .isInstanceOf(AssertionError.class);
+        if (isPending) {
+            history.resolveChange("work");
+        }
+        assertThat(isPending ? history.getFailureMessage("work") : history.submitRefusedBranch("work"))
+                .contains(secret, "force-push");
     }
 
-    /** An open bug: see "Limits" in journal/lost-edits.md. */
     @Test
-    void refusesChildOfRevertedDirectPush() throws IOException {
+    void landsCommitThatWasRemovedFromOneBranchAndIsStillOnAnother() throws IOException {
+        String commit = history.pushCommit("work", "main", FEATURE);
+        history.pushCommit("work", "work", CHILD);
+
+        recordRemovalFromRelease(commit, List.of(commit));
+
+        assertThat(history.landBranch("work")).containsAllEntriesOf(FEATURE);
+    }
+
+    /** This queue stands for a release branch's. The queue of {@code trunk} has not seen the force-push. */
+    @Test
+    void failsPendingChangeWhoseSquashedCommitWasRemovedFromTheDefaultBranch() throws IOException {
+        String secret = history.pushCommit("work", "main", FEATURE);
+        history.pushCommit("work", "work", CHILD);
+        history.branches.submitBranch("work");
+        String squash = history.pushCommit(
+                "trunk", "main", FEATURE, "Squash\n\nMergeq-Commit: " + secret + "\nMergeq-Change-Id: other");
+        remote.getRemoteGit().runCommand("update-ref", "refs/heads/trunk", "main");
+        queue.otherQueues = new OtherQueues(
+                Optional.of(new DefaultBranch(new QueueRefs("trunk", false), squash, false)), List.of(squash), false);
+
+        history.resolveChange("work");
+
+        assertThat(history.getFailureMessage("work")).contains(squash, "force-push");
+    }
+
+    @Test
+    void restoredQueueAcceptsALandingOfAnotherQueuesBranch() throws IOException {
+        history.landNewBranch("fix", "main", FEATURE);
+        String landing = remote.resolveRevision("main");
+        remote.checkOutRevision("main~");
+        remote.writeFiles(CHILD);
+        remote.commitAndPush("release", "Fix");
+        String text = remote.getRemoteGit()
+                .runCommand("cat-file", "commit", landing)
+                .output()
+                .replaceFirst("tree \\w+", "tree " + remote.resolveRevision("release^{tree}"))
+                .replaceAll("Mergeq-Commit: .*\n", "")
+                .replace("Change-Id: fix", "Change-Id: other");
+        String otherLanding = remote.getRemoteGit()
+                .runWithInput(text, "hash-object", "-t", "commit", "-w", "--stdin")
+                .getFirstLine();
+        remote.getRemoteGit().runCommand("update-ref", "refs/heads/release", otherLanding);
+        history.pushMerge("merge", "main", "release");
+        queue.createBackup().restoreQueue();
+        history.branches = new BranchFixture(queue);
+        queue.otherQueues = new OtherQueues(Optional.empty(), List.of(otherLanding), true);
+
+        assertThat(history.landBranch("merge")).isEqualTo(CHILD);
+    }
+
+    private void recordRemovalFromRelease(String commit, List<String> otherTips) throws IOException {
+        remote.getRemoteGit().runCommand("branch", "release", "main");
+        Mirror release = queue.openMirror().withRefs(new QueueRefs("release", /* usesDefaultNames= */ false));
+        new MoveRecords(release).recordRemovedCommits(commit, release.fetchMainline());
+        queue.otherQueues = new OtherQueues(Optional.empty(), otherTips, true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void refusesChildOfRevertedDirectPush(int commandIndex) throws IOException {
         String pushed = history.pushCommit("main", "main", FEATURE);
         history.pushCommit("child", pushed, CHILD);
         history.pushCommit("main", "main", Map.of("x/feature", ""), "This reverts commit " + pushed + ".");
 
-        Throwable refusal = catchThrowable(() -> history.branches.submitBranch("child"));
+        String refusal = history.submitRefusedBranch("child");
 
-        assertThatThrownBy(() -> assertThat(refusal).isNotNull())
-                .as("expected to fail")
-                .isInstanceOf(AssertionError.class);
+        assertThat(refusal).contains(pushed, "x/feature");
+        assertThat(history.landRepairedBranch("child", refusal, commandIndex).keySet())
+                .isEqualTo(commandIndex == 0 ? Sets.union(FEATURE.keySet(), CHILD.keySet()) : CHILD.keySet());
+    }
+
+    @Test
+    void landsBranchThatAnotherAuthorStartedAtARevertedDirectPush() throws IOException {
+        String pushed = history.pushCommit("main", "main", FEATURE);
+        history.pushCommit("draft", pushed, CHILD);
+        remote.getCloneGit().runCommand("commit", "--amend", "--no-edit", "--author=Mei <mei@example.com>");
+        remote.getCloneGit().runCommand("push", remote.getUrl(), "HEAD:refs/heads/child");
+        history.pushCommit("main", "main", Map.of("x/feature", ""), "This reverts commit " + pushed + ".");
+
+        assertThat(history.landBranch("child")).isEqualTo(CHILD);
     }
 
     /** No fix exists: see "Undecidable" in journal/landed-content.md. */

@@ -190,6 +190,14 @@ class QueueSupervisorTest {
     }
 
     @Test
+    void acceptsBranchesInAQueueWhoseNameHasAWordOfARefusal() throws IOException {
+        main.createBranch("declined-payments", Map.of("version", "1"));
+        addQueue("payments", null, "declined-payments");
+
+        submitBranch(main, "payments", "feature");
+    }
+
+    @Test
     void oneListingFollowsTheBranchesOfAllQueues() throws IOException {
         main.createBranch("release/1", Map.of("version", "1"));
         addQueue("all", null, "*");

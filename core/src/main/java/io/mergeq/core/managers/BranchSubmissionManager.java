@@ -13,7 +13,7 @@ import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueState;
 import io.mergeq.core.state.SubmissionLog;
 import io.mergeq.core.verdicts.VerdictManager;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts a branch, supersedes its earlier change and records a merge failure, all in one transition. */
@@ -35,7 +35,10 @@ public final class BranchSubmissionManager {
                 lastEntry,
                 lastEntry.sharesLog(knownEntry)
                         ? null
-                        : List.copyOf(state.getPendingSubmissions().values()),
+                        : state.getPendingAndHeldChanges().stream()
+                                .sorted(PendingChange.ACCEPTANCE_ORDER)
+                                .map(change -> Objects.requireNonNull(state.findSubmission(change.getId())))
+                                .toList(),
                 state.nextSequence,
                 state.getMainline().getCommit(),
                 state.getMainline().getLastRewrite() != null,

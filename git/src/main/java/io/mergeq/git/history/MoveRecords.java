@@ -8,6 +8,7 @@ import io.mergeq.git.CommitWriter;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.QueueRefs;
 import io.mergeq.git.SquashedMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record MoveRecords(Mirror mirror) {
     private static final String REMOVED_NAME = "removed/";
+    /** Has a copy of each removal from a branch other than the default one, so that one listing finds them all. */
+    private static final String SHARED_PREFIX = QueueRefs.DEFAULT.getOwnRef("removed-from-branches/");
+
     private static final String UNSEEN_NAME = "unseen/";
 
     // These lines follow a landing. Each id has its own line, because hooks may limit the length of a line.
@@ -39,7 +43,17 @@ public record MoveRecords(Mirror mirror) {
     private static final Duration PUSH_TIMEOUT = Duration.ofMinutes(2);
 
     /** A commit that a force-push removed. {@code change} and {@code listedCommits} come from the trailers of a landing. */
-    public record RemovedCommit(String id, @Nullable ChangeId change, List<String> listedCommits) {}
+    public record RemovedCommit(String id, @Nullable ChangeId change, List<String> listedCommits) {
+        /** Returns whether this commit, or one that it has landed, is among {@code ids}. */
+        public boolean containsAny(Set<String> ids) {
+            return ids.contains(id) || listedCommits.stream().anyMatch(ids::contains);
+        }
+
+        /** The unchanged branch of a removed landing repeats it on purpose, as after a landing on the wrong branch. */
+        public boolean isLandingOf(String head) {
+            return listedCommits.contains(head);
+        }
+    }
 
     /** {@code lostRecords} are those of {@code records} that only the mirror has. */
     private record Listing(Set<String> lostRecords, Set<String> records) {}
@@ -47,25 +61,46 @@ public record MoveRecords(Mirror mirror) {
     /** Copies new records to the mirror, and pushes those that the remote has lost. */
     public void synchronizeRecords() throws GitException {
         for (String prefix : List.of(getPrefix(REMOVED_NAME), getPrefix(UNSEEN_NAME))) {
-            for (String id : fetchRecords(prefix).lostRecords()) {
-                mirror.pushRefs(List.of(id + ":" + prefix + id), PUSH_TIMEOUT).requireSuccess();
+            Listing listing = fetchRecords(prefix);
+            pushRecords(prefix, listing.lostRecords());
+            if (isShared(prefix) && !listing.records().isEmpty()) {
+                // Release 0.6 made no copies.
+                Listing copies = fetchRecords(SHARED_PREFIX);
+                pushRecords(
+                        SHARED_PREFIX,
+                        Sets.union(copies.lostRecords(), Sets.difference(listing.records(), copies.records())));
             }
         }
     }
 
+    private void pushRecords(String prefix, Set<String> records) throws GitException {
+        for (String id : records) {
+            mirror.pushRefs(List.of(id + ":" + prefix + id), PUSH_TIMEOUT).requireSuccess();
+        }
+    }
+
+    private boolean isShared(String prefix) {
+        return !mirror.getRefs().usesDefaultNames() && prefix.equals(getPrefix(REMOVED_NAME));
+    }
+
     /** Records the commits that the move from {@code oldCommit} to the fetched {@code tip} removes, if any. */
     public void recordRemovedCommits(String oldCommit, String tip) throws GitException {
-        List<String> entries = new ArrayList<>();
-        if (mirror.tryFetchCommits(List.of(oldCommit))) {
-            new CommitReader(mirror.getGit())
-                    .readCommits(
-                            listCommits(tip + ".." + oldCommit),
-                            List.of("%H", "%B"),
-                            row -> entries.add(formatEntry(row.get(0), row.get(1))));
-        } else {
-            entries.add(oldCommit);
-        }
+        List<String> entries = Lists.transform(findRemovedCommits(oldCommit, tip), MoveRecords::formatEntry);
         pushRecord(getPrefix(REMOVED_NAME), "Commits that a force-push removed", entries, tip);
+    }
+
+    /** Returns the commits that the move from {@code oldCommit} to the fetched {@code tip} removes, without recording them. */
+    public List<RemovedCommit> findRemovedCommits(String oldCommit, String tip) throws GitException {
+        if (!mirror.tryFetchCommits(List.of(oldCommit))) {
+            return List.of(new RemovedCommit(oldCommit, null, List.of()));
+        }
+        List<RemovedCommit> commits = new ArrayList<>();
+        new CommitReader(mirror.getGit()).readCommits(listCommits(tip + ".." + oldCommit), List.of("%H", "%B"), row -> {
+            ChangeId change = SquashedMessage.findChangeId(row.get(1));
+            commits.add(new RemovedCommit(
+                    row.get(0), change, change == null ? List.of() : SquashedMessage.findListedCommits(row.get(1))));
+        });
+        return commits;
     }
 
     /** Records the commits that the fetched {@code tip} has gained since {@code oldCommit}, the tip in a restored state. */
@@ -77,8 +112,23 @@ public record MoveRecords(Mirror mirror) {
 
     /** Omits the commits that have returned to the fetched {@code tip}, because an undone force-push or an outdated read recorded them. */
     public List<RemovedCommit> readRemovedCommits(String tip) throws GitException {
+        return parseRemovals(fetchRecords(getPrefix(REMOVED_NAME)).records(), tip);
+    }
+
+    /** Like {@link #readRemovedCommits}, for all branches except this queue's and the default one. */
+    public List<RemovedCommit> readRemovalsOfOtherBranches(String tip) throws GitException {
+        Set<String> records = fetchRecords(SHARED_PREFIX).records();
+        return records.isEmpty()
+                ? List.of()
+                : parseRemovals(
+                        Sets.difference(
+                                records, fetchRecords(getPrefix(REMOVED_NAME)).records()),
+                        tip);
+    }
+
+    private List<RemovedCommit> parseRemovals(Set<String> records, String tip) throws GitException {
         List<RemovedCommit> commits = new ArrayList<>();
-        for (String line : readLines(getPrefix(REMOVED_NAME))) {
+        for (String line : readLines(records)) {
             if (line.startsWith(CHANGE_PREFIX)) {
                 String id = commits.remove(commits.size() - 1).id();
                 commits.add(
@@ -106,7 +156,7 @@ public record MoveRecords(Mirror mirror) {
 
     /** Returns the commits that reached the mainline in a period of which a restore or a recovery has lost the requests. */
     public Set<String> readUnseenCommits() throws GitException {
-        return Set.copyOf(readLines(getPrefix(UNSEEN_NAME)));
+        return Set.copyOf(readLines(fetchRecords(getPrefix(UNSEEN_NAME)).records()));
     }
 
     private String getPrefix(String name) {
@@ -121,12 +171,11 @@ public record MoveRecords(Mirror mirror) {
                 .toList();
     }
 
-    private static String formatEntry(String commit, String message) {
-        StringJoiner lines = new StringJoiner("\n").add(commit);
-        ChangeId change = SquashedMessage.findChangeId(message);
-        if (change != null) {
-            lines.add(CHANGE_PREFIX + change);
-            SquashedMessage.findListedCommits(message).forEach(id -> lines.add(LISTED_PREFIX + id));
+    private static String formatEntry(RemovedCommit commit) {
+        StringJoiner lines = new StringJoiner("\n").add(commit.id());
+        if (commit.change() != null) {
+            lines.add(CHANGE_PREFIX + commit.change());
+            commit.listedCommits().forEach(id -> lines.add(LISTED_PREFIX + id));
         }
         return lines.toString();
     }
@@ -144,6 +193,9 @@ public record MoveRecords(Mirror mirror) {
             GitResult push = mirror.pushRefs(List.of(commit + ":" + ref), PUSH_TIMEOUT);
             if (push.exitStatus() == 0 || mirror.listRemoteRefs(prefix).contains(ref)) {
                 createLocalRefs(prefix, Set.of(commit));
+                if (isShared(prefix)) {
+                    pushRecords(SHARED_PREFIX, Set.of(commit));
+                }
                 return;
             }
             if (size == 1) {
@@ -196,8 +248,7 @@ public record MoveRecords(Mirror mirror) {
         mirror.getGit().runUnchecked(updates.toString(), List.of("update-ref", "--stdin"));
     }
 
-    private List<String> readLines(String prefix) throws GitException {
-        Set<String> records = fetchRecords(prefix).records();
+    private List<String> readLines(Set<String> records) throws GitException {
         if (records.isEmpty()) {
             return List.of();
         }

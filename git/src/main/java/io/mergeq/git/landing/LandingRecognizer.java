@@ -91,17 +91,32 @@ record LandingRecognizer(Mirror mirror) {
                 .toList();
     }
 
-    /** Returns whether {@code commit} merges the head of {@code branch} without any of its edits, as {@code git merge -s ours} does. */
+    /** Returns whether {@code commit} merges the head of {@code branch} without some of its edits, as {@code git merge -s ours} does. */
     private boolean discardsChange(String commit, List<String> parents, AcceptedBranch branch) throws GitException {
         if (parents.size() < 2 || commit.equals(branch.change().commit())) {
             return false;
         }
         String parent = parents.get(0);
-        TreeMerger.Merge merge = new TreeMerger(mirror).mergeChange(mirror.readTreeId(parent), parent, branch.change());
+        TreeMerger merger = new TreeMerger(mirror);
+        TreeMerger.Merge merge = merger.mergeChange(mirror.readTreeId(parent), parent, branch.change());
         Set<String> paths = new HashSet<>(ModifiedPaths.listPaths(mirror.getGit(), parent, merge.tree()));
         paths.addAll(merge.conflictingPaths());
-        return !paths.isEmpty()
-                && Collections.disjoint(paths, ModifiedPaths.listPaths(mirror.getGit(), parent, commit));
+        if (paths.isEmpty() || Collections.disjoint(paths, ModifiedPaths.listPaths(mirror.getGit(), parent, commit))) {
+            return !paths.isEmpty();
+        }
+        // The author has decided where git reported a conflict. A repeated merge proves nothing where the first was
+        // taken as it was.
+        merge.conflictingPaths().forEach(paths::remove);
+        paths.retainAll(Set.copyOf(ModifiedPaths.listPaths(mirror.getGit(), merge.tree(), commit)));
+        // A later commit of the merged branch may have undone edits too.
+        if (paths.isEmpty()
+                || !parents.contains(branch.change().commit())
+                || merger.isAutomaticMerge(commit, parents)) {
+            return false;
+        }
+        TreeMerger.Merge repetition = merger.mergeTrees(parent, commit, merge.tree());
+        repetition.conflictingPaths().forEach(paths::remove);
+        return !Collections.disjoint(paths, ModifiedPaths.listPaths(mirror.getGit(), commit, repetition.tree()));
     }
 
     /** Adds to {@code landings} those {@code hostMerges} that follow the landing of their stack parent. Any other is a cherry-pick. */

@@ -17,6 +17,7 @@ import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.history.LandedCommits;
 import io.mergeq.git.submission.AcceptedBranch;
+import io.mergeq.git.submission.OtherQueues;
 import io.mergeq.git.targets.DiffAnalysis;
 import io.mergeq.git.targets.GraphEdit;
 import io.mergeq.git.targets.MainlineGraph;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a move of the mainline that no intent made. */
@@ -36,9 +38,19 @@ public final class MainlineInspector {
     private final Mirror mirror;
     private final TargetAnalyzer analyzer;
     private final JobTargets jobTargets;
+    private final Supplier<OtherQueues> otherQueues;
     private final LandedCommits.ChangeLookup history;
 
     public MainlineInspector(Mirror mirror, TargetAnalyzer analyzer, LandedCommits.ChangeLookup history) {
+        this(mirror, analyzer, history, () -> OtherQueues.NONE);
+    }
+
+    public MainlineInspector(
+            Mirror mirror,
+            TargetAnalyzer analyzer,
+            LandedCommits.ChangeLookup history,
+            Supplier<OtherQueues> otherQueues) {
+        this.otherQueues = otherQueues;
         this.history = history;
         this.mirror = mirror;
         this.analyzer = analyzer;
@@ -50,7 +62,7 @@ public final class MainlineInspector {
     }
 
     public RemovedLandingCheck createRemovedLandingCheck() {
-        return new RemovedLandingCheck(mirror, history);
+        return new RemovedLandingCheck(mirror, history, otherQueues);
     }
 
     /** Compares {@code oldCommit} with the fetched {@code commit}, and finds the {@code submissions} that it holds. */

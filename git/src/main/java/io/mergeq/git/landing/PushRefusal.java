@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.mergeq.git.GitResult;
 import io.mergeq.git.ResourceErrors;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -32,13 +33,26 @@ public record PushRefusal(String status, List<String> remoteLines) {
                 .orElseGet(() -> new PushRefusal(push.errorOutput().strip(), List.of()));
     }
 
+    /** Returns why the first rejected ref of {@code push} was rejected. Only a line with the flag {@code !} says that, and only in its summary. */
+    public static Optional<PushRefusal> findRejection(GitResult push) {
+        return findRejectedRef(push).map(ref -> fromPush(push, ref));
+    }
+
+    private static Optional<String> findRejectedRef(GitResult push) {
+        List<String> lines = push.output()
+                .lines()
+                .filter(line -> line.startsWith("!\t") && !line.contains("\t[remote failure]"))
+                .toList();
+        return lines.stream()
+                .filter(line -> !line.contains("(atomic push fail"))
+                .findFirst()
+                .or(() -> lines.stream().findFirst())
+                .map(line -> line.substring(line.indexOf(':') + 1, line.lastIndexOf('\t')));
+    }
+
     /** Describes the failure of an atomic {@code push} by the ref that caused it, because git rejects all the others too. */
     public static String describeAtomicPush(GitResult push) {
-        return push.output()
-                .lines()
-                .filter(line -> line.startsWith("!\t") && !line.contains("(atomic push fail"))
-                .map(line -> line.substring(line.indexOf(':') + 1, line.lastIndexOf('\t')))
-                .findFirst()
+        return findRejectedRef(push)
                 .map(ref -> ref + " " + fromPush(push, ref).formatMessage())
                 .orElseGet(() -> new PushRefusal(push.errorOutput().strip(), List.of()).formatMessage());
     }
@@ -48,7 +62,7 @@ public record PushRefusal(String status, List<String> remoteLines) {
         return status.equals("[rejected] (stale info)");
     }
 
-    boolean isRejectedByRemote() {
+    public boolean isRejectedByRemote() {
         return status.startsWith("[remote rejected]");
     }
 
@@ -62,8 +76,9 @@ public record PushRefusal(String status, List<String> remoteLines) {
                 || listLines().stream().anyMatch(ResourceErrors::namesFullDisk);
     }
 
-    boolean isDeclinedByHook() {
-        return isRejectedByRemote() && status.contains("declined");
+    /** The reason may quote the name of a ref, which has no space. */
+    public boolean isDeclinedByHook() {
+        return isRejectedByRemote() && status.replaceAll("refs/\\S+", "").contains("declined");
     }
 
     /** Returns the phrases of the message that suggest an outage or a blocked branch, in lower case. */

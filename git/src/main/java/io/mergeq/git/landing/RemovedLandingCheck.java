@@ -12,18 +12,26 @@ import io.mergeq.git.history.LandedCommits;
 import io.mergeq.git.history.MoveRecords;
 import io.mergeq.git.history.MoveRecords.RemovedCommit;
 import io.mergeq.git.submission.AcceptedBranch;
+import io.mergeq.git.submission.OtherQueues;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
- * Fails a restored change whose commits landed after the backup, under any id or by a direct push, if a force-push has removed them. Not
- * thread-safe.
+ * Fails a restored change whose commits landed after the backup, under any id or by a direct push, if a force-push has removed them. It
+ * also fails a change with commits that a force-push has removed from another queue's branch since its submission. Not thread-safe.
  */
 public final class RemovedLandingCheck {
+    /** The state does not show the force-pushes of a queue that has been removed, so the records are also read this often. */
+    private static final Duration MAX_RECORD_AGE = Duration.ofMinutes(1);
+
     private final Mirror mirror;
+    private final Supplier<OtherQueues> otherQueues;
     private final LandedCommits.ChangeLookup history;
 
     /** Only a predecessor of the cluster can have seen a pending change on the mainline, so one reading suffices. */
@@ -32,7 +40,11 @@ public final class RemovedLandingCheck {
     private final ListMultimap<String, RemovedCommit> landingsByCommit = ArrayListMultimap.create();
     private final Set<String> removedIds = new HashSet<>();
 
-    RemovedLandingCheck(Mirror mirror, LandedCommits.ChangeLookup history) {
+    private List<RemovedCommit> recordsOfOtherBranches = List.of();
+    private long recordsExpireAtNs = System.nanoTime();
+
+    RemovedLandingCheck(Mirror mirror, LandedCommits.ChangeLookup history, Supplier<OtherQueues> otherQueues) {
+        this.otherQueues = otherQueues;
         this.mirror = mirror;
         this.history = history;
     }
@@ -46,6 +58,17 @@ public final class RemovedLandingCheck {
             }
             hasReadRecords = true;
         }
+        if (result.commits().isEmpty()) {
+            return result;
+        }
+        OtherQueues others = otherQueues.get();
+        if (others.mayHaveRecords() || System.nanoTime() - recordsExpireAtNs >= 0) {
+            recordsOfOtherBranches = new MoveRecords(mirror).readRemovalsOfOtherBranches(tip);
+            recordsExpireAtNs = System.nanoTime() + MAX_RECORD_AGE.toNanos();
+        }
+        List<RemovedCommit> defaultRemovals = others.defaultBranch().isPresent()
+                ? others.defaultBranch().get().readCurrentRemovals(mirror)
+                : List.of();
         for (int index = 0; index < result.commits().size(); index++) {
             AcceptedBranch change = AcceptedBranch.fromSubmission(changes.get(index));
             Optional<String> commit = findRemovedCommit(change);
@@ -54,8 +77,30 @@ public final class RemovedLandingCheck {
                         + ", which a force-push removed from the mainline; to land them again, cherry-pick them onto the mainline";
                 return result.truncateCommits(tip, index, new ApplyResult.Failure(change.getId(), message));
             }
+            commit = findRemovalFromOtherBranch(change, others, defaultRemovals);
+            if (commit.isPresent()) {
+                String message = "the change contains the edits of commit " + commit.get()
+                        + ", which a force-push removed from another queue's branch; submit a branch without them, or"
+                        + " to land them on purpose, cherry-pick them onto the mainline";
+                return result.truncateCommits(tip, index, new ApplyResult.Failure(change.getId(), message));
+            }
         }
         return result;
+    }
+
+    private Optional<String> findRemovalFromOtherBranch(
+            AcceptedBranch branch, OtherQueues others, List<RemovedCommit> defaultRemovals) throws GitException {
+        String head = branch.change().commit();
+        List<String> ownCommits = branch.analysis().ownCommits();
+        List<RemovedCommit> removals =
+                new ArrayList<>(others.selectRemovals(mirror, recordsOfOtherBranches, head, ownCommits));
+        // The default branch's removals count even while a branch that was cut from it has them.
+        removals.addAll(OtherQueues.NONE.selectRemovals(mirror, defaultRemovals, head, ownCommits));
+        // Its submission has accepted the removed direct pushes of one author.
+        return removals.stream()
+                .filter(removed -> removed.change() != null || !branch.change().repeatsRemovedCommit())
+                .map(RemovedCommit::id)
+                .findFirst();
     }
 
     /** Returns a removed landing of an own commit of {@code branch}, or its tip if that was pushed directly after its submission. */

@@ -44,7 +44,8 @@ public final class RevertCalculator {
                 ? createRevert(change, landedCommit, mirror.readTreeId(landedCommit + "^"), List.of(landedCommit))
                 : invertOwnDiff(change, landedCommit);
         // Git's merge is not idempotent, so the result of a second revert proves nothing.
-        String earlierRevert = findEffectiveRevert(revert.revertedCommits().get(0), tip);
+        String earlierRevert =
+                new EarlierReverts(mirror, tip).findEffectiveRevert(revert).orElse(null);
         if (earlierRevert != null) {
             throw new RevertRefusedException(
                     id,
@@ -123,13 +124,6 @@ public final class RevertCalculator {
                 + laterEdits + "; revert those first, or run 'git revert -m 1 "
                 + String.join(" ", revert.revertedCommits())
                 + "' on a new branch, resolve the conflicts, and submit it";
-    }
-
-    /** Returns the latest commit up to {@code tip} that says that it reverts {@code commit}, unless it is reverted itself. */
-    private @Nullable String findEffectiveRevert(String commit, String tip) throws GitException {
-        List<String> reverts = listLines(
-                "rev-list", "--first-parent", "-1", "--grep=^This reverts commit " + commit, commit + ".." + tip);
-        return reverts.isEmpty() || findEffectiveRevert(reverts.get(0), tip) != null ? null : reverts.get(0);
     }
 
     private String describeCommit(String commit) throws GitException {

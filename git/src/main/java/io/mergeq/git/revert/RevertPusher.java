@@ -5,6 +5,8 @@ import io.mergeq.git.CommitWriter;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.SquashedMessage;
+import io.mergeq.git.landing.PushRefusal;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -44,12 +46,15 @@ public record RevertPusher(Mirror mirror, CommitOptions options, InstantSource c
                     List.of(ref));
             if (push.exitStatus() == 0) {
                 return commit;
-            } else if (push.output().contains("declined")) {
+            } else if (PushRefusal.findRejection(push)
+                    .filter(PushRefusal::isDeclinedByHook)
+                    .isPresent()) {
                 throw new RevertRefusedException(
                         revert.change(),
                         "cannot be reverted, because a hook or rule of the repository declined " + ref + ": "
                                 + push.errorOutput().strip());
-            } else if (attempt == MAX_ATTEMPT_COUNT || !push.output().contains("rejected]")) {
+            } else if (attempt == MAX_ATTEMPT_COUNT
+                    || PushRefusal.findRejection(push).isEmpty()) {
                 throw push.toException();
             }
         }
@@ -65,7 +70,7 @@ public record RevertPusher(Mirror mirror, CommitOptions options, InstantSource c
                 .orElse("");
     }
 
-    /** A commit that the mainline has merged cannot land again. */
+    /** A commit that the mainline has merged cannot land again, and one that it has squashed has the statuses of that landing. */
     private boolean isReusable(String commit, Revert revert, String ref, String expectedText) throws GitException {
         mirror.fetchCommits(List.of(commit));
         String description = mirror.getGit()
@@ -78,6 +83,15 @@ public record RevertPusher(Mirror mirror, CommitOptions options, InstantSource c
                     "cannot be reverted while " + ref
                             + " has other commits than its revert; rename or delete that ref");
         }
-        return description.equals(content + expectedText) && !mirror.isOnMainline(commit);
+        return description.equals(content + expectedText)
+                && !mirror.isOnMainline(commit)
+                && mirror.getGit()
+                        .runCommand(
+                                "rev-list",
+                                "--max-count=1",
+                                "--grep=^" + SquashedMessage.COMMIT_PREFIX + commit,
+                                revert.landedCommit() + ".." + mirror.getRefs().getLocalRef())
+                        .output()
+                        .isEmpty();
     }
 }

@@ -39,8 +39,7 @@ final class BranchFetcher {
     /** Returns the commit of the branch {@code name} on the remote, without fetching it. */
     Optional<String> findRemoteCommit(String name) throws GitException {
         String fullName = expandName(name);
-        // The JVM's locale may not encode the name, so the prefix ends before the first other character.
-        String prefix = fullName.replaceFirst("\\P{ASCII}.*", "");
+        String prefix = getListingPrefix(fullName);
         // The commit is on the last line of an annotated tag or a symbolic ref.
         return listings.executeRequest(prefix)
                 .lines()
@@ -54,7 +53,12 @@ final class BranchFetcher {
         return Collections.nCopies(prefixes.size(), mirror.listRemoteRefs(prefixes.toArray(String[]::new)));
     }
 
-    private static String expandName(String name) {
+    /** The JVM's locale may not encode {@code ref}, so the prefix ends before its first character outside ASCII. */
+    static String getListingPrefix(String ref) {
+        return ref.replaceFirst("\\P{ASCII}.*", "");
+    }
+
+    static String expandName(String name) {
         return name.startsWith("refs/") ? name : BRANCH_PREFIX + name;
     }
 

@@ -10,6 +10,7 @@ import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.QueueRefs;
+import io.mergeq.git.landing.PushRefusal;
 import io.mergeq.git.landing.RemoteIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,7 +95,9 @@ public final class CommitPins {
                                 Stream.of(prefix),
                                 pins.stream().map(pin -> pin.branch().tip().id()))
                         .toList());
-        if (push.output().contains("declined")) {
+        if (PushRefusal.findRejection(push)
+                .filter(PushRefusal::isDeclinedByHook)
+                .isPresent()) {
             throw new InvalidBranchException(
                     pins.get(0).branch().name(),
                     "could not be pinned, because a hook or rule of the repository declined "

@@ -6,6 +6,7 @@ import io.mergeq.git.QueueRefs;
 import io.mergeq.git.history.CommitGraph.CommitSet;
 import io.mergeq.git.history.MoveRecords;
 import io.mergeq.git.history.MoveRecords.RemovedCommit;
+import io.mergeq.git.landing.RemoteRefs;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,9 +31,29 @@ public record DefaultBranch(QueueRefs refs, String commit, boolean mayHaveRecord
             listUnrecordedRemovals(view, branch, ownCommits)
                     .forEach(id -> commits.add(new RemovedCommit(id, null, List.of())));
         }
-        // The unchanged branch of a removed landing repeats it on purpose, as after a landing on the wrong branch.
-        commits.removeIf(
-                removed -> removed.listedCommits().contains(branch.tip().id()));
+        commits.removeIf(removed -> removed.isLandingOf(branch.tip().id()));
+        return commits;
+    }
+
+    /** Fetches the default branch, and returns what force-pushes have removed from it, including those that its queue has not seen. */
+    public List<RemovedCommit> readCurrentRemovals(Mirror mirror) throws GitException {
+        Mirror view = mirror.withRefs(refs);
+        String tip;
+        try {
+            tip = view.fetchMainline();
+        } catch (GitException e) {
+            // A default branch that is gone must not stop the other queues.
+            if (RemoteRefs.readRefsWithOptionalMainline(view, RemoteRefs.FENCE_REF)
+                    .hasMainline()) {
+                throw e;
+            }
+            return mayHaveRecords ? new MoveRecords(view).readRemovedCommits(mirror.fetchMainline()) : List.of();
+        }
+        MoveRecords records = new MoveRecords(view);
+        List<RemovedCommit> commits = new ArrayList<>(mayHaveRecords ? records.readRemovedCommits(tip) : List.of());
+        if (!tip.equals(commit)) {
+            commits.addAll(records.findRemovedCommits(commit, tip));
+        }
         return commits;
     }
 

@@ -15,6 +15,7 @@ import io.mergeq.git.history.GraphBudget;
 import io.mergeq.git.history.LandedCommits;
 import io.mergeq.git.history.LostEditCheck;
 import io.mergeq.git.history.MoveRecords;
+import io.mergeq.git.history.RevertedPushCheck;
 import io.mergeq.git.history.UnclearContentException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -201,7 +202,9 @@ final class LandedChanges {
 
     /** Throws if {@code result}, the mainline with what {@code stack} lands, lacks a landed edit that the branch has. */
     void requireNoLostEdits(BranchStack stack, String result) throws GitException {
-        LostEditCheck.requireNoLostEdits(landedCommits, createRepair(stack), result, /* areMergesValid= */ true);
+        BranchRepair repair = createRepair(stack);
+        LostEditCheck.requireNoLostEdits(landedCommits, repair, result, /* areMergesValid= */ true);
+        RevertedPushCheck.requireNoRevertedPush(repair, result);
     }
 
     /** Continues the message of a conflict. Its usual remedy, a plain rebase, would skip the reverted commits of {@code stack}. */

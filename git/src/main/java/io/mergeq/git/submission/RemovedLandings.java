@@ -44,7 +44,8 @@ record RemovedLandings(
             throws GitException {
         Map<String, ChangeId> idsByCommit = new HashMap<>();
         Set<String> pushedCommits = new HashSet<>();
-        for (MoveRecords.RemovedCommit removed : readRemovedCommits(ownCommits)) {
+        OtherQueues others = queue.readOtherQueues();
+        for (MoveRecords.RemovedCommit removed : readRemovedCommits(others, ownCommits)) {
             pushedCommits.add(removed.id());
             removed.listedCommits().forEach(id -> idsByCommit.put(id, removed.change()));
         }
@@ -68,12 +69,17 @@ record RemovedLandings(
                         pushedCommits.remove(id);
                     });
         }
-        List<Commit> removedCommits = ownCommits.stream()
-                .filter(commit -> !commit.parents().isEmpty()
-                        && (isLanding(commit)
-                                || idsByCommit.get(commit.id()) != null
-                                || pushedCommits.contains(commit.id())))
-                .toList();
+        List<Commit> removedCommits = new ArrayList<>();
+        for (Commit commit : ownCommits) {
+            // A merge of another queue's branch has that queue's landings.
+            if (!commit.parents().isEmpty()
+                    && (idsByCommit.get(commit.id()) != null
+                            || pushedCommits.contains(commit.id())
+                            || isRecordedLanding(commit)
+                            || (isLanding(commit) && !others.reachesCommit(mirror, commit.id())))) {
+                removedCommits.add(commit);
+            }
+        }
         if (!removedCommits.isEmpty()) {
             Commit commit = removedCommits.get(0);
             ChangeId id = isLanding(commit) ? commit.change() : idsByCommit.get(commit.id());
@@ -87,13 +93,21 @@ record RemovedLandings(
         return isTipRemoved;
     }
 
-    /** Returns the commits that force-pushes removed from the mainline, or from the repository's default branch. */
-    private List<MoveRecords.RemovedCommit> readRemovedCommits(CommitSet ownCommits) throws GitException {
+    /** Returns the commits that force-pushes removed from the mainline, or from the branch of another queue. */
+    private List<MoveRecords.RemovedCommit> readRemovedCommits(OtherQueues others, CommitSet ownCommits)
+            throws GitException {
         List<MoveRecords.RemovedCommit> commits = new ArrayList<>();
         if (state.restored() || mayBeRewritten()) {
             commits.addAll(new MoveRecords(mirror).readRemovedCommits(branch.mainlineCommit()));
         }
-        DefaultBranch defaultBranch = queue.findDefaultBranch().orElse(null);
+        if (others.mayHaveRecords()) {
+            commits.addAll(others.selectRemovals(
+                    mirror,
+                    new MoveRecords(mirror).readRemovalsOfOtherBranches(branch.mainlineCommit()),
+                    branch.tip().id(),
+                    ownCommits.listIds()));
+        }
+        DefaultBranch defaultBranch = others.defaultBranch().orElse(null);
         if (defaultBranch != null) {
             commits.addAll(defaultBranch.readRemovedCommits(mirror, branch, ownCommits));
         }
@@ -116,15 +130,18 @@ record RemovedLandings(
 
     /** A restored queue lacks the record, but a cherry-pick of a landing has another committer. */
     private boolean isLanding(Commit commit) {
+        return (commit.change() != null
+                        && state.restored()
+                        && commit.committer().equals(options.committer()))
+                || isRecordedLanding(commit);
+    }
+
+    private boolean isRecordedLanding(Commit commit) {
         ChangeId id = commit.change();
-        if (id == null) {
-            return false;
-        }
-        FinalChange change = queue.findFinalChange(id);
-        return (state.restored() && commit.committer().equals(options.committer()))
-                || (change != null
-                        && change.outcome().verdict() instanceof Verdict.Landed landed
-                        && commit.id().equals(landed.commit()));
+        FinalChange change = id == null ? null : queue.findFinalChange(id);
+        return change != null
+                && change.outcome().verdict() instanceof Verdict.Landed landed
+                && commit.id().equals(landed.commit());
     }
 
     /** Returns the changes that landed some of {@code commits}, newest first. The records lack the commits of earlier releases. */

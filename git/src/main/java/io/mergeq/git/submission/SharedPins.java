@@ -4,6 +4,7 @@ import io.mergeq.git.CommitWriter;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.landing.PushRefusal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -89,7 +90,9 @@ final class SharedPins {
                 replacement -> replacement.oldPins().stream().noneMatch(this::isShared)));
         for (Replacement replacement : replacements) {
             GitResult push = pushReplacement(replacement);
-            if (!push.output().contains("[remote rejected]")) {
+            if (PushRefusal.findRejection(push)
+                    .filter(PushRefusal::isRejectedByRemote)
+                    .isEmpty()) {
                 push.requireSuccess();
             } else if (replacement.oldPins().stream().anyMatch(this::isShared)) {
                 dissolvePins(replacement, changePinsByCommit);

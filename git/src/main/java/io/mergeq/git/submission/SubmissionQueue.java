@@ -41,8 +41,8 @@ public interface SubmissionQueue {
     /** Returns the changes that are held because they conflict with a force-push. */
     Set<ChangeId> listRewriteConflicts();
 
-    /** Finds the queue of the repository's default branch, if that is another queue and has recorded its tip. */
-    Optional<DefaultBranch> findDefaultBranch();
+    /** Returns the other queues of this queue's repository. */
+    OtherQueues readOtherQueues();
 
     /** Returns whether the remote has moved back, and the queue keeps its tip until an operator decides. */
     boolean hasOpenRollback();

@@ -2,6 +2,7 @@ package io.mergeq.git.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.git.GitResult;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +20,24 @@ class PushRefusalTest {
             })
     void onlyErrorsOfTheInfrastructureAreResourceErrors(boolean expected, String status, String remoteLine) {
         assertThat(new PushRefusal(status, List.of(remoteLine)).isResourceError())
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "false | * | [new reference]",
+                "false | ! | [rejected] (stale info)",
+                "false | ! | [remote rejected] (cannot lock ref 'refs/heads/declined')",
+                "true | ! | [remote rejected] (pre-receive hook declined)"
+            })
+    void onlyTheSummaryOfARejectedRefShowsAHook(boolean expected, String flag, String summary) {
+        String output = "To /git/declined.git\n" + flag + "\tabc:refs/heads/declined\t" + summary + "\nDone\n";
+
+        assertThat(PushRefusal.findRejection(new GitResult("push", 1, output, ""))
+                        .filter(PushRefusal::isDeclinedByHook)
+                        .isPresent())
                 .isEqualTo(expected);
     }
 }

@@ -119,7 +119,60 @@ class RevertTest {
 
         assertThatThrownBy(() -> computeRevert(named, commits.get(0)))
                 .hasMessageContaining("is already reverted by commit " + remote.resolveRevision("main^"));
-        assertThatThrownBy(() -> computeRevert(unnamed, commits.get(1))).hasMessageContaining("has none of its edits");
+        assertThatThrownBy(() -> computeRevert(unnamed, commits.get(1)))
+                .hasMessageContaining("is already reverted by commit " + remote.resolveRevision("main"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void messageOfACommitThatDoesNotUndoTheWholeChangeIsNoRevert(boolean isPartial) throws IOException {
+        AcceptedBranch change = createChange("change", "main", "a", "b");
+        String landedCommit = landChanges(false, change).get(0);
+        remote.checkOutRevision("main");
+        remote.getCloneGit().runCommand("rm", isPartial ? "a" : "README");
+        remote.commitAndPush("main", "Other\n\nThis reverts commit " + landedCommit + ".");
+
+        assertThat(listFiles(computeRevert(change, landedCommit))).containsExactly("README");
+    }
+
+    /** A second revert would apply to the restored file. Only a revert of the revert makes its edits those of the change again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsRevertsInMergeCommits(boolean revertsRevert) throws IOException {
+        AcceptedBranch change = createChange("change", "main", "a");
+        String landedCommit = landChanges(false, change).get(0);
+        String revert = mergeRevert(landedCommit);
+        if (revertsRevert) {
+            mergeRevert(revert);
+            assertThat(listFiles(computeRevert(change, landedCommit))).containsExactly("README");
+        } else {
+            remote.pushToMainline(Map.of("a", "change"));
+            assertThatThrownBy(() -> computeRevert(change, landedCommit))
+                    .hasMessageContaining("is already reverted by commit " + revert);
+        }
+    }
+
+    @Test
+    void pushReplacesACommitThatWasSquashed() throws IOException {
+        AcceptedBranch change = createChange("change", "main", "a");
+        Revert revert = computeRevert(change, landChanges(false, change).get(0));
+        String first = pushRevert(revert, "ada");
+        remote.checkOutRevision("main");
+        remote.writeFiles(Map.of("other", "text"));
+        remote.commitAndPush("main", "Squash\n\nMergeq-Commit: " + first + "\nMergeq-Change-Id: revert");
+        mirror.fetchMainline();
+
+        assertThat(pushRevert(revert, "ada")).isNotEqualTo(first);
+    }
+
+    /** Pushes a merge whose second parent reverts {@code commit}, and returns it. */
+    private String mergeRevert(String commit) throws IOException {
+        String tip = remote.checkOutRevision("main");
+        remote.getCloneGit().runCommand("revert", "--no-edit", "-m", "1", commit);
+        String branch = remote.getCloneGit().runCommand("rev-parse", "HEAD").getFirstLine();
+        remote.getCloneGit().runCommand("checkout", "--detach", tip);
+        remote.getCloneGit().runCommand("merge", "--no-ff", "--no-commit", branch);
+        return remote.commitAndPush("main", "Merge a pull request");
     }
 
     @Test

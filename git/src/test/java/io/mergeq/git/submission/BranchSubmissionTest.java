@@ -51,6 +51,19 @@ class BranchSubmissionTest {
     }
 
     @Test
+    void listsPendingSubmissionsWithParentsFirst() throws IOException {
+        List<String> ids = List.of("e", "d", "c", "b", "a");
+        for (int index = 0; index < ids.size(); index++) {
+            queue.submitNewBranch(
+                    ids.get(index), index == 0 ? "main" : ids.get(index - 1), Map.of(ids.get(index), "1"));
+        }
+
+        assertThat(queue.readSubmissionLog(null).requireSubmissions())
+                .map(submission -> submission.spec().id().value())
+                .isEqualTo(ids);
+    }
+
+    @Test
     void acknowledgesRetryOnAnotherCoordinatorUnlessBranchMoved() throws IOException {
         AcceptedBranch change = queue.submitNewBranch("a", "main", Map.of("a", "1"));
         SubmissionResult accepted = new SubmissionResult.Accepted(change.getId());

@@ -165,8 +165,8 @@ final class TestQueue implements SubmissionQueue {
     }
 
     @Override
-    public Optional<DefaultBranch> findDefaultBranch() {
-        return Optional.empty();
+    public OtherQueues readOtherQueues() {
+        return OtherQueues.NONE;
     }
 
     @Override
