@@ -50,7 +50,7 @@ class FailureDecisionTest {
 
         assertThat(events.get(0))
                 .isEqualTo(new AttributionEvent.FailureConfirmed(
-                        HEAD, List.of(second.id(), first.id()), List.of(check.id())));
+                        HEAD, List.of(second.id(), first.id()), List.of(check.id()), true));
         assertThat(queue.findVerdict("head"))
                 .isEqualTo(new Verdict.Failed(
                         FailureReason.BUILD_FAILED,

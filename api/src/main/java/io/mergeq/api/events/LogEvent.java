@@ -368,9 +368,17 @@ public sealed interface LogEvent {
     @JsonTypeName("failure_deferred")
     record FailureDeferred(String change) implements LogEvent, ChangeEvent {}
 
-    /** The evidence for the {@code change_failed} event that follows: failed or lost {@code builds}, and passed {@code checks}. */
+    /**
+     * The evidence for the {@code change_failed} event that follows: failed or lost {@code builds}, and passed {@code checks}.
+     *
+     * @param matchingOnly true, or absent under the rules of release 0.6, which also accepted a refuted or unchecked second failure
+     */
     @JsonTypeName("failure_confirmed")
-    record FailureConfirmed(String change, List<String> builds, List<String> checks) implements LogEvent, ChangeEvent {
+    record FailureConfirmed(
+            String change,
+            List<String> builds,
+            List<String> checks,
+            @Nullable Boolean matchingOnly) implements LogEvent, ChangeEvent {
         public FailureConfirmed {
             requirePresent("change", change);
             builds = List.copyOf(requirePresent("builds", builds));

@@ -33,7 +33,10 @@ final class AttributionEventMapper implements AttributionEventVisitor {
     @Override
     public void visit(AttributionEvent.FailureConfirmed event) {
         result = new LogEvent.FailureConfirmed(
-                event.change().value(), formatIds(event.builds()), formatIds(event.checks()));
+                event.change().value(),
+                formatIds(event.builds()),
+                formatIds(event.checks()),
+                event.matchingOnly() ? true : null);
     }
 
     @Override

@@ -100,7 +100,8 @@ final class FailureDecisions {
             builds.add(requireFailedBuild(change, supporting.head(), supporting.build()));
         }
         Verdict.Failed failed = createVerdict(change, deferred, builds);
-        if (state.getRules().evidenceRules().requiresMatchingEvidence()) {
+        boolean matchingOnly = state.getRules().evidenceRules().requiresMatchingEvidence();
+        if (matchingOnly) {
             for (Build build : builds) {
                 requireCondition(
                         !BuildFailure.of(build).isRefuted(),
@@ -127,7 +128,7 @@ final class FailureDecisions {
                     () -> "check " + id + " follows no named failure of change " + change + " on its targets");
         }
         state.events.add(new AttributionEvent.FailureConfirmed(
-                change.getId(), builds.stream().map(Build::getId).toList(), evidence.checks()));
+                change.getId(), builds.stream().map(Build::getId).toList(), evidence.checks(), matchingOnly));
         verdicts.resolveChange(change, evidence.hint() == null ? failed : failed.withHint(evidence.hint()));
     }
 

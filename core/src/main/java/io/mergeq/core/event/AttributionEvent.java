@@ -30,8 +30,13 @@ public sealed interface AttributionEvent extends QueueEvent.FailureEvent {
         }
     }
 
-    /** The change fails in this transition, for these failed or lost {@code builds} and passed {@code checks} of the mainline. */
-    record FailureConfirmed(ChangeId change, List<BuildId> builds, List<BuildId> checks) implements AttributionEvent {
+    /**
+     * The change fails in this transition, for these failed or lost {@code builds} and passed {@code checks} of the mainline.
+     *
+     * @param matchingOnly false under rules version 5, which also accepts a refuted build as the second failure
+     */
+    record FailureConfirmed(ChangeId change, List<BuildId> builds, List<BuildId> checks, boolean matchingOnly)
+            implements AttributionEvent {
         @Override
         public void accept(AttributionEventVisitor visitor) {
             visitor.visit(this);

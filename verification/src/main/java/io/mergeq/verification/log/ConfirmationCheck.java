@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -92,14 +93,67 @@ final class ConfirmationCheck {
                 change);
         if (result == BuildResult.LOST) {
             checkLosses(change, failures, checks);
-        } else {
-            requireTrue(
-                    checkedFailures.stream()
-                            .anyMatch(
-                                    first -> failures.stream().anyMatch(second -> isRepetition(first, checks, second))),
-                    "change %s fails without a second failure that neither an outage nor a worker explains",
-                    change);
+            return;
         }
+        requireTrue(
+                checkedFailures.stream()
+                        .anyMatch(first -> failures.stream().anyMatch(second -> isRepetition(first, checks, second))),
+                "change %s fails without a second failure that neither an outage nor a worker explains",
+                change);
+        if (evidence.matchingOnly() != null) {
+            checkTreesAndTargets(change, failures, checkedFailures, checks);
+        }
+    }
+
+    private void checkTreesAndTargets(
+            LoggedChange change,
+            List<LoggedBuild> failures,
+            List<LoggedBuild> checkedFailures,
+            List<LoggedBuild> checks) {
+        List<LoggedBuild> matchingFailures = failures.stream()
+                .filter(failure -> hasMatchingTree(failure, change))
+                .toList();
+        List<LoggedBuild> firstFailures =
+                checkedFailures.stream().filter(matchingFailures::contains).toList();
+        requireTrue(
+                firstFailures.stream()
+                        .anyMatch(first ->
+                                matchingFailures.stream().anyMatch(second -> isRepetition(first, checks, second))),
+                "change %s fails without two failures whose assumptions held",
+                change);
+        requireTrue(
+                firstFailures.stream()
+                        .anyMatch(first -> matchingFailures.stream()
+                                .anyMatch(second -> isRepetition(first, checks, second)
+                                        && failsOnCheckedTarget(second, change, checks))),
+                "change %s fails for a second failure on targets that no check has passed",
+                change);
+    }
+
+    /** The build of a dependent has further assumptions, which need not be decided yet, but must not be wrong on its failed target. */
+    private static boolean hasMatchingTree(LoggedBuild failure, LoggedChange change) {
+        List<String> namedTargets = listNamedTargets(failure);
+        return (namedTargets.isEmpty() ? Stream.of(ChangeSpec.ALL_TARGETS) : namedTargets.stream())
+                .anyMatch(target ->
+                        failure.head == change ? failure.matchesOutcomesOn(target) : !failure.isRefutedOn(target));
+    }
+
+    /** A failure that names no target may be on any that its head shares with {@code change}. */
+    private static boolean failsOnCheckedTarget(LoggedBuild failure, LoggedChange change, List<LoggedBuild> checks) {
+        Predicate<String> isChecked = target -> checks.stream()
+                .anyMatch(check ->
+                        check.checkTargets.contains(target) || check.checkTargets.contains(ChangeSpec.ALL_TARGETS));
+        List<String> namedTargets = listNamedTargets(failure);
+        LoggedChange narrower = change.targets.contains(ChangeSpec.ALL_TARGETS) ? failure.head : change;
+        return namedTargets.isEmpty()
+                ? narrower.targets.stream().filter(failure.head::affectsTarget).allMatch(isChecked)
+                : namedTargets.stream().anyMatch(isChecked);
+    }
+
+    private static List<String> listNamedTargets(LoggedBuild failure) {
+        return failure.failedTargets.stream()
+                .filter(failure.head.targets::contains)
+                .toList();
     }
 
     private void observeRun(Run run, LogEvent.JobFinished finished) {
@@ -155,9 +209,7 @@ final class ConfirmationCheck {
 
     /** Returns whether {@code checks} started after {@code failure}, ended after it, and built its failed job and targets. */
     private static boolean isCoveredBy(LoggedBuild failure, List<LoggedBuild> checks) {
-        List<String> namedTargets = failure.failedTargets.stream()
-                .filter(failure.head.targets::contains)
-                .toList();
+        List<String> namedTargets = listNamedTargets(failure);
         Set<String> checkedTargets = checks.stream()
                 .filter(check -> check.fundingIndex > failure.fundingIndex
                         && check.finishedAtS >= failure.finishedAtS

@@ -129,6 +129,12 @@ final class LoggedBuild {
                         .allMatch(change -> change.isFinalWithoutLanding() || !change.affectsTarget(target));
     }
 
+    /** Returns whether a change that affects {@code target} is final with another outcome than the build assumes. */
+    boolean isRefutedOn(String target) {
+        return included.stream().anyMatch(change -> change.isFinalWithoutLanding() && change.affectsTarget(target))
+                || excluded.stream().anyMatch(change -> change.isLanded() && change.affectsTarget(target));
+    }
+
     @Override
     public String toString() {
         return id;

@@ -116,6 +116,9 @@ class HistoryCheckerTest {
             failures | second failure | accept a; speculative 1 a; at 1; failed 1 t; check 2 t; passed 2; confirm a -1 -1 +2; fail a
             failures | second failure | accept a; speculative 1 a; hedge 2 a; at 1; failed 1 t; failed 2 t; at 2; check 3 t; passed 3; confirm a -1 -2 +3; fail a
             failures | second failure | accept a; speculative 1 a; at 1; failed 1 t; check 2 t; passed 2; speculative 3 a @unproven; failed 3 t; confirm a -1 -3 +2; fail a
+            failures | assumptions held | accept p; accept a; speculative 1 a +p; at 1; failed 1 t; check 2 t; passed 2; speculative 3 a -p; failed 3 t; speculative 4 p; passed 4; land p 4; confirm a -1 -3 +2; fail a
+            failures | no check has passed | accept a t u; speculative 1 a; at 1; failed 1 t; check 2 t; passed 2; speculative 3 a; failed 3 u; confirm a -1 -3 +2; fail a
+            failures | no check has passed | accept a t u; speculative 1 a; at 1; failed 1 t; check 2 t; passed 2; speculative 3 a; failed 3; confirm a -1 -3 +2; fail a
             failures | no valid failure | accept a; speculative 1 a; at 1; failed 1 t; check 2 t; passed 2; accept b; speculative 3 b -a; failed 3 t; confirm a -1 -3 +2; fail a
             failures | lost in a row | accept a; speculative 1 a; lost 1; check 2 t; passed 2; speculative 3 a; lost 3; confirm a -1 -3 +2; fail a builds_lost
             failures | without named evidence | accept a; speculative 1 a; at 1; failed 1 t; check 2 t; passed 2; speculative 3 a; failed 3 t; confirm a -1 -3 +2; fail a; accept b; speculative 4 b; failed 4 t; fail b
@@ -157,6 +160,7 @@ class HistoryCheckerTest {
                 "accept a; accept b; speculative 1 a; probe 2 b; passed 1; land a 1; at 9; passed 2; cancel_change b",
                 "accept a; accept b; speculative 1 b -a; passed 1; move b a; land b 1; cancel_change a",
                 "accept a; accept b; probe 1 b +a; probe 2 b; passed 1; passed 2; cancel_change b; cancel_change a",
+                "accept a t u; speculative 1 a; at 1; failed 1 t; check 2 t; passed 2; speculative 3 a; failed 3 u; confirm a -1 -3 +2 legacy; fail a",
                 "accept a; speculative 1 a; at 1; failed 1 t; check 2 *; passed 2; speculative 3 a; failed 3 t; confirm a -1 -3 +2; fail a",
                 "accept a *; in x; accept b; speculative 1 b; passed 1; land b 1 0; in default; speculative 2 a; passed 2; land a 2 0",
                 "in x; accept a; speculative 1 a; passed 1; land a 1 0; in default; remove_queue x; in x; accept b; speculative 2 b; passed 2; land b 2 0",

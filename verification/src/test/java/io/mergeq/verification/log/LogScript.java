@@ -102,7 +102,12 @@ final class LogScript {
                         null,
                         null,
                         null);
-            case "confirm" -> new LogEvent.FailureConfirmed(id, selectIds(arguments, "-"), selectIds(arguments, "+"));
+            case "confirm" ->
+                new LogEvent.FailureConfirmed(
+                        id,
+                        selectIds(arguments, "-"),
+                        selectIds(arguments, "+"),
+                        arguments.contains("legacy") ? null : true);
             case "discard" -> new LogEvent.FailuresDiscarded(id, arguments);
             case "broken" -> new LogEvent.MainlineBroken(null, "check", List.of(id));
             case "pushed" -> new LogEvent.MainlineUpdated(null, "commit", false, List.of(id), List.of());
