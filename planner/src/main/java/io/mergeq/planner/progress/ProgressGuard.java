@@ -75,8 +75,11 @@ public final class ProgressGuard implements Planner {
     public List<Command> planRound(long nowMs) {
         lastRoundAtMs = nowMs;
         List<Command> proposals = delegate.planRound(nowMs);
+        boolean isIdle = queue.getLedger().getChargedBuilds().isEmpty()
+                && allowance.getFreeSlotCount() > 0
+                && proposals.stream().noneMatch(ProgressGuard::isBuild);
         String failure = failures.findProblem(nowMs);
-        List<OverdueChange> overdueChanges = timer.listOverdueChanges(nowMs, failure != null);
+        List<OverdueChange> overdueChanges = timer.listOverdueChanges(nowMs, failure != null, isIdle);
         servedIds.removeIf(id -> queue.findUndecidedChange(id) == null);
         lacksSlot = false;
         List<Command> commands = proposals;
@@ -203,10 +206,9 @@ public final class ProgressGuard implements Planner {
     private static String describeStall(OverdueChange overdue) {
         PendingChange root = overdue.root();
         String subject = Objects.equals(root, overdue.change()) ? "it" : "its dependency " + root;
-        return "change %s has been the oldest without a verdict for %d min, because %s"
+        return "change %s is overdue, because %s"
                 .formatted(
                         overdue.change(),
-                        overdue.waitedMs() / 60_000,
                         root.isFailureDeferred()
                                 ? "no build has confirmed or refuted the failure of " + root
                                 : "the planner has not built " + subject

@@ -4,6 +4,7 @@ import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.event.Transition;
 import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeOutcome;
 import io.mergeq.core.model.PassedBuild;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
@@ -21,26 +22,42 @@ import java.util.Queue;
  * does not restart it.
  */
 final class ProgressTimer {
-    /** The timeout, in durations of the longest recent build. See journal/progress-guard.md. */
+    /** The timeout, in build durations. See journal/progress-guard.md. */
     static final int TIMEOUT_BUILD_COUNT = 24;
 
+    /** The timeout while the queue has no event and no build, although a slot is free. */
+    static final int IDLE_TIMEOUT_BUILD_COUNT = 1;
+
     static final long MIN_TIMEOUT_MS = 60_000;
+
+    /** A change goes behind all others when it is released, so each hold lets it wait for further verdicts. */
+    private static final int MAX_HOLD_COUNT = 3;
+
+    /** The rank of the recent passes whose duration is the unit of the timeouts. */
+    private static final double DURATION_QUANTILE = 0.9;
 
     /** A review reads every change, so it runs only this often unless a change is overdue. */
     private static final int REVIEWS_PER_TIMEOUT = 32;
 
-    /** A {@code change} that has been the front for {@code waitedMs}, and its {@code root}. */
-    record OverdueChange(PendingChange change, PendingChange root, long waitedMs) {}
+    record OverdueChange(PendingChange change, PendingChange root) {}
+
+    private static final class Wait {
+        private long elapsedMs;
+        private int holdCount;
+        private boolean isOverdue;
+    }
 
     private final QueueView queue;
-    private final Map<ChangeId, Long> waitedMsById = new HashMap<>();
+    private final Map<ChangeId, Wait> waitsById = new HashMap<>();
 
     /** The overdue changes of the latest review, and then the front that is not overdue. */
     private List<ChangeId> timedIds = List.of();
 
     private List<OverdueChange> overdueChanges = List.of();
     private long timeoutMs = MIN_TIMEOUT_MS;
+    private long buildDurationMs;
     private long reviewedAtMs;
+    private long idleDueAtMs = Long.MAX_VALUE;
     private long remainingMs = Long.MAX_VALUE;
 
     /** The longest time for which a build has run, which stands for a duration until one has passed. */
@@ -60,10 +77,11 @@ final class ProgressTimer {
     void observeTransition(Transition transition) {
         for (QueueEvent event : transition.events()) {
             isStale = true;
+            idleDueAtMs = Long.MAX_VALUE;
             if (event instanceof QueueEvent.ChangeResolved resolved) {
-                waitedMsById.remove(resolved.outcome().spec().id());
-            } else if (event instanceof MainlineEvent.ChangeHeld held && !RootSearch.isPolicyHold(held.reason())) {
-                waitedMsById.remove(held.change());
+                observeVerdict(resolved.outcome());
+            } else if (event instanceof MainlineEvent.ChangeHeld held) {
+                observeHold(held);
             } else if (event instanceof QueueEvent.BuildFinished finished) {
                 maxBuildAgeMs = Math.max(
                         maxBuildAgeMs, transition.timeMs() - finished.build().fundedAtMs());
@@ -77,14 +95,22 @@ final class ProgressTimer {
     /**
      * Returns the overdue changes, oldest first. The root of each but the last has a deferred failure.
      *
-     * @param isFrontOverdue whether the front is overdue at once
+     * @param isPolicyFailing makes the front overdue at once
+     * @param isIdle whether the queue has no build and a free slot, and the policy proposes no build
      */
-    List<OverdueChange> listOverdueChanges(long nowMs, boolean isFrontOverdue) {
+    List<OverdueChange> listOverdueChanges(long nowMs, boolean isPolicyFailing, boolean isIdle) {
+        boolean isIdleTimeout = isIdle && nowMs >= idleDueAtMs;
+        boolean isFrontOverdue = isPolicyFailing || isIdleTimeout;
         if (isFrontOverdue
                 || wasQueueEmpty
                 || !overdueChanges.isEmpty()
                 || nowMs >= Math.min(reviewedAtMs + getReviewIntervalMs(), getNextReviewAtMs())) {
             reviewChanges(nowMs, isFrontOverdue);
+        }
+        if (!isIdle || (timedIds.isEmpty() && !isStale)) {
+            idleDueAtMs = Long.MAX_VALUE;
+        } else if (isIdleTimeout || idleDueAtMs == Long.MAX_VALUE) {
+            idleDueAtMs = nowMs + getIdleTimeoutMs();
         }
         awaitedUntilMs = getNextReviewAtMs() == Long.MAX_VALUE ? nowMs : getNextReviewAtMs();
         return overdueChanges;
@@ -95,7 +121,36 @@ final class ProgressTimer {
         long delayMs = Math.min(remainingMs, isStale ? timeoutMs : Long.MAX_VALUE);
         return delayMs == Long.MAX_VALUE || queue.countPendingAndHeldChanges() == 0
                 ? Long.MAX_VALUE
-                : reviewedAtMs + delayMs;
+                : Math.min(idleDueAtMs, reviewedAtMs + delayMs);
+    }
+
+    /** The verdict of a dependency is progress, unless the policy keeps giving the front new ones. */
+    private void observeVerdict(ChangeOutcome outcome) {
+        waitsById.remove(outcome.spec().id());
+        for (ChangeId id : timedIds) {
+            PendingChange change = queue.findPendingChange(id);
+            Wait wait = waitsById.get(id);
+            if (change != null
+                    && wait != null
+                    && wait.holdCount <= MAX_HOLD_COUNT
+                    && outcome.sequence() < change.getSequence()
+                    && !change.getSpec().getSharedTargets(outcome.spec()).isEmpty()) {
+                wait.elapsedMs = 0;
+            }
+        }
+    }
+
+    private void observeHold(MainlineEvent.ChangeHeld held) {
+        Wait wait = waitsById.get(held.change());
+        if (!RootSearch.isPolicyHold(held.reason())) {
+            waitsById.remove(held.change());
+        } else if (wait != null) {
+            wait.holdCount++;
+        }
+    }
+
+    private long getIdleTimeoutMs() {
+        return Math.max(MIN_TIMEOUT_MS, IDLE_TIMEOUT_BUILD_COUNT * buildDurationMs);
     }
 
     private long getReviewIntervalMs() {
@@ -110,7 +165,8 @@ final class ProgressTimer {
         reviewedAtMs += gapMs;
         isStale = false;
         wasQueueEmpty = queue.countPendingAndHeldChanges() == 0;
-        timeoutMs = Math.max(MIN_TIMEOUT_MS, TIMEOUT_BUILD_COUNT * estimateBuildDurationMs(nowMs));
+        buildDurationMs = estimateBuildDurationMs(nowMs);
+        timeoutMs = Math.max(MIN_TIMEOUT_MS, TIMEOUT_BUILD_COUNT * buildDurationMs);
         remainingMs = Long.MAX_VALUE;
         timedIds = new ArrayList<>();
         overdueChanges = new ArrayList<>();
@@ -123,13 +179,14 @@ final class ProgressTimer {
                 continue;
             }
             timedIds.add(change.getId());
-            long waitedMs =
-                    waitedMsById.merge(change.getId(), previousIds.contains(change.getId()) ? elapsedMs : 0, Long::sum);
-            if (waitedMs < timeoutMs && !isFrontOverdue) {
-                remainingMs = timeoutMs - waitedMs;
+            Wait wait = waitsById.computeIfAbsent(change.getId(), unused -> new Wait());
+            wait.elapsedMs += previousIds.contains(change.getId()) ? elapsedMs : 0;
+            wait.isOverdue |= wait.elapsedMs >= timeoutMs || isFrontOverdue;
+            if (!wait.isOverdue) {
+                remainingMs = timeoutMs - wait.elapsedMs;
                 return;
             }
-            overdueChanges.add(new OverdueChange(change, root, waitedMs));
+            overdueChanges.add(new OverdueChange(change, root));
             if (!root.isFailureDeferred()) {
                 return;
             }
@@ -156,9 +213,10 @@ final class ProgressTimer {
                 .findFirst()
                 .ifPresent(oldest -> maxBuildAgeMs =
                         Math.max(maxBuildAgeMs, nowMs - oldest.getSpec().fundedAtMs()));
-        return queue.getAttribution().listRecentPasses().stream()
+        long[] durationsMs = queue.getAttribution().listRecentPasses().stream()
                 .mapToLong(PassedBuild::durationMs)
-                .max()
-                .orElse(maxBuildAgeMs);
+                .sorted()
+                .toArray();
+        return durationsMs.length == 0 ? maxBuildAgeMs : durationsMs[(int) (DURATION_QUANTILE * durationsMs.length)];
     }
 }

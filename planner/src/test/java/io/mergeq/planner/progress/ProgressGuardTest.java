@@ -71,7 +71,7 @@ class ProgressGuardTest implements PlannerListener {
         assertThat(List.of("parent", "child", "low", "other"))
                 .allMatch(id -> cluster.findOutcome(id).isLanded());
         assertThat(cluster.findOutcome("defective").verdict().state()).isEqualTo(FinalState.FAILED);
-        assertThat(activations).hasSizeBetween(1, 5).first().asString().startsWith("change parent has been");
+        assertThat(activations).hasSizeBetween(1, 5).first().asString().startsWith("change parent is overdue");
         assertThat(problems)
                 .anyMatch(problem -> problem.contains(
                         defect.name().startsWith("THROWS") ? "injected failure" : "the planner has not built it"));
@@ -85,7 +85,7 @@ class ProgressGuardTest implements PlannerListener {
         cluster.advanceTime(ProgressTimer.MIN_TIMEOUT_MS - 1);
         assertThat(currentProblem).isNull();
         cluster.advanceTime(2);
-        assertThat(currentProblem).startsWith("change c0 has been the oldest without a verdict for 1 min");
+        assertThat(currentProblem).startsWith("change c0 is overdue");
         cluster.advanceTime(2 * PlannedCluster.BUILD_MS);
 
         assertThat(cluster.findOutcome("c0").isLanded()).isTrue();
