@@ -38,6 +38,10 @@ final class BuildResults {
                 change.hadMergeFailure = true;
                 change.hasOwnFailure |= AcceptanceOrder.isOwnFailure(build, change, List.of());
             }
+        } else if (build.build.getRecord().isTimeout()
+                && report.failedTargets().isEmpty()
+                && model.sizeLimit.observeTimeout(build)) {
+            build.members.forEach(ModeledChange::recordSetback);
         } else if (report.result() == BuildResult.FAILED) {
             observeFailure(build, report);
         } else if (report.result() == BuildResult.LOST && completion.attributable()) {
@@ -81,6 +85,7 @@ final class BuildResults {
         }
         build.failedMembers.clear();
         build.members.forEach(member -> member.recordPass(build));
+        model.sizeLimit.observePass(build);
         model.durations.learnDuration(build.members.size(), build.work, (double)
                 build.build.getRecord().getDurationMs());
         inference.observePass(build, model.markTargets(build.members));
@@ -115,12 +120,14 @@ final class BuildResults {
 
     private void recordFailure(ModeledBuild build, List<String> failedTargets, List<ModeledChange> failedMembers) {
         boolean isEvidence = !faults.explainsFailure(build, failedTargets);
-        boolean isAtFront = !build.isProbe && build.included.stream().allMatch(ModeledChange::isLanded);
+
         for (ModeledChange member : failedMembers) {
             if (!build.failedMembers.contains(member)) {
                 build.failedMembers.add(member);
                 member.recordFailure(model.nowMs, isEvidence);
-                member.frontFailureCount += isEvidence && isAtFront ? 1 : 0;
+                if (isEvidence && build.build.isGroup()) {
+                    member.recordSetback();
+                }
             }
             if (isEvidence && AcceptanceOrder.isOwnFailure(build, member, failedTargets)) {
                 member.recordOwnFailure(build.build.getId());

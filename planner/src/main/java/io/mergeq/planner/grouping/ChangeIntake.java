@@ -33,6 +33,7 @@ final class ChangeIntake {
     private final ChangeModel model;
     private final QueueView queue;
     private final GroupOrder order;
+    private final ParkedChanges parkedChanges;
 
     /** At least the changes in the queue that have no group, and those that are held only for their parent. */
     private final Set<ChangeId> arrivedIds = new LinkedHashSet<>();
@@ -47,7 +48,11 @@ final class ChangeIntake {
     /** The urgent changes and their stack ancestors. */
     private final Set<PendingChange> urgentStacks = new HashSet<>();
 
-    ChangeIntake(ChangeModel model, GroupOrder order) {
+    /** Whether the latest call of {@link #fillModel} has left out a change that could be built. */
+    private boolean isFull;
+
+    ChangeIntake(ChangeModel model, GroupOrder order, ParkedChanges parkedChanges) {
+        this.parkedChanges = parkedChanges;
         this.model = model;
         this.queue = model.queue;
         this.order = order;
@@ -57,7 +62,7 @@ final class ChangeIntake {
     void observeChange(PendingChange change) {
         if (change.getHoldReason() == HoldReason.UNVERIFIED) {
             arrivedIds.remove(change.getId());
-            if (model.findChange(change.getId()) == null) {
+            if (model.findChange(change.getId()) == null && !parkedChanges.containsChange(change.getId())) {
                 waitingChanges.add(change);
             }
         } else {
@@ -76,7 +81,9 @@ final class ChangeIntake {
 
     /** A change that is retried during a fault of the mainline may be its fix, which only a build in the queue can show. */
     boolean canHoldChange(PendingChange change) {
-        return !urgentStacks.contains(change)
+        ModeledChange modeled = model.findChange(change.getId());
+        return !(modeled != null && change.getHoldReason() == null && ChangeRisks.needsOwnBuilds(modeled))
+                && !urgentStacks.contains(change)
                 && !change.isPrioritized()
                 && !queue.getMainline().isLanding(change.getId())
                 && !(change.getHoldHistory().retryCount() > 0
@@ -118,8 +125,21 @@ final class ChangeIntake {
 
     /** Returns whether changes remain that a later call would add. */
     boolean fillModel(int capacity) {
-        int freeCount = Math.max(MIN_MODEL_LIMIT, MODELED_CHANGES_PER_SLOT * capacity)
-                - model.getChanges().size();
+        int limit = Math.max(MIN_MODEL_LIMIT, MODELED_CHANGES_PER_SLOT * capacity);
+        parkedChanges.pollUnblockedChanges(waitingChanges::add);
+        if (isFull) {
+            parkedChanges.evictChanges(Math.min(
+                            Math.min(limit, MAX_TARGET_DEPTH),
+                            model.getChanges().size())
+                    / 2);
+        }
+        // A change with another hold gets no builds, and may keep that hold for as long as its fix is outside the
+        // model.
+        int maxSize = limit
+                + (int) model.getChanges().stream()
+                        .filter(change -> !change.isQueued && !change.isHeldForVerification())
+                        .count();
+        int freeCount = maxSize - model.getChanges().size();
         int addedCount = 0;
         Iterator<PendingChange> changes = waitingChanges.iterator();
         for (int index = 0;
@@ -138,7 +158,17 @@ final class ChangeIntake {
                 changes.remove();
             }
         }
+        isFull = !waitingChanges.isEmpty();
+        parkedChanges.returnChanges(change -> waitingChanges.isEmpty() && requestRoom(change, maxSize));
         return addedCount == MAX_ADDED_COUNT;
+    }
+
+    private boolean requestRoom(PendingChange change, int maxSize) {
+        boolean hasRoom = model.getChanges().size() < maxSize
+                && model.getMaxDepth(change.getSpec()) < MAX_TARGET_DEPTH
+                && model.canAddChange(change.getSpec());
+        isFull |= !hasRoom;
+        return hasRoom;
     }
 
     private boolean needsHold(PendingChange change, boolean holdsArrivals) {
@@ -153,6 +183,7 @@ final class ChangeIntake {
                 && canHoldChange(change)
                 && (holdsArrivals
                         || !waitingChanges.isEmpty()
+                        || !parkedChanges.isEmpty()
                         || AcceptanceOrder.overtakesNeighbor(model, model.getOrAddChange(change)));
     }
 

@@ -2,8 +2,11 @@ package io.mergeq.planner.grouping;
 
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.JobStatus;
 import io.mergeq.core.model.Priority;
+import io.mergeq.core.model.RequiredJob;
 import io.mergeq.core.state.HeapSizes;
+import io.mergeq.core.state.JobLedger;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.ModelMemory;
@@ -13,6 +16,7 @@ import io.mergeq.planner.prior.TestPriors;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -49,6 +53,7 @@ final class ChangeModel {
     final OverloadMonitor load;
     final CauseRates rates;
     final GroupDurations durations;
+    final GroupSizeLimit sizeLimit = new GroupSizeLimit(this);
 
     /** The target of the changes that affect every target. */
     final ModeledTarget wildcard = new ModeledTarget(ChangeSpec.ALL_TARGETS);
@@ -74,6 +79,8 @@ final class ChangeModel {
     private final Map<ChangeId, ModeledChange> changes = new LinkedHashMap<>();
 
     private final Map<String, ModeledTarget> targets = new HashMap<>(Map.of(wildcard.name, wildcard));
+
+    private List<RequiredJob> jobsWithoutWorker = List.of();
 
     /** In build durations. */
     private double typicalLatency = 2.2;
@@ -117,6 +124,27 @@ final class ChangeModel {
     /** Returns the part of the {@code hazard} of a build that costs one of its members the result. With reports, only its targets count. */
     double getMemberHazard(double hazard, int memberCount) {
         return hazard / (1 + tests.getCompleteShare() * (memberCount - 1));
+    }
+
+    void updateWorkers() {
+        JobLedger jobs = queue.getLedger().getJobs();
+        jobsWithoutWorker = jobs.getRequiredJobs().stream()
+                .filter(job -> !jobs.hasWorker(job))
+                .toList();
+    }
+
+    /** Returns whether a required job of {@code spec} had no worker at the latest {@link #updateWorkers}. */
+    boolean lacksWorker(ChangeSpec spec) {
+        return !jobsWithoutWorker.isEmpty()
+                && !Collections.disjoint(
+                        jobsWithoutWorker, queue.getLedger().getJobs().selectJobs(spec.targets()));
+    }
+
+    /** Returns whether {@code build} runs, and waits for a job that had no worker at the latest {@link #updateWorkers}. */
+    boolean awaitsAbsentWorker(ModeledBuild build) {
+        return build.isRunning()
+                && jobsWithoutWorker.stream()
+                        .anyMatch(job -> build.build.getRecord().jobs().contains(JobStatus.createWaiting(job.name())));
     }
 
     /** Returns a value that no temporary mark has yet. */
@@ -278,6 +306,7 @@ final class ChangeModel {
         change.flakeHazard = rates.computeFlakeHazard(change);
         change.conflictPrior = rates.computeConflictPrior(change);
         change.idleSinceMs = nowMs;
+        change.enteredAtMs = nowMs;
         rates.addChange();
         changes.put(spec.id(), change);
     }

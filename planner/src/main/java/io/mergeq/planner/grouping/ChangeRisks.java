@@ -1,8 +1,10 @@
 package io.mergeq.planner.grouping;
 
+import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.state.AttributionView;
 import io.mergeq.core.state.GroupRules;
 import io.mergeq.core.state.PendingChange;
+import java.util.Comparator;
 
 /** Derives the risks and the weight of each change from the posteriors, and says what a change needs next. */
 final class ChangeRisks {
@@ -12,11 +14,13 @@ final class ChangeRisks {
     /** After this many failed builds in a row, a change gets builds of its own in the queue, whatever its blame. */
     private static final int MAX_FAILURE_COUNT = 8;
 
+    private static final int MAX_SMALL_FARM_FAILURE_COUNT = 2;
+
     /** A change with this many lost builds in a row may kill its workers. */
     private static final int MAX_LOST_BUILD_COUNT = 2;
 
-    /** A group that keeps failing is split even if no member stands out, because its cause may lie outside the model. */
-    private static final int MAX_FRONT_FAILURE_COUNT = 4;
+    /** The one bound on what the policy tries for a change, because the cause of its setbacks may lie outside the model. */
+    private static final int MAX_SETBACK_COUNT = 10;
 
     private static final double MIN_RISK = 1e-5;
     private static final double MAX_RISK = 0.9999;
@@ -24,6 +28,10 @@ final class ChangeRisks {
     private static final double MAX_CONFLICT_RISK = 0.5;
     private static final double URGENT_WEIGHT = 1e4;
     private static final double UNTRIED_FIX_WEIGHT = 1e2;
+    private static final double LATE_WEIGHT_FACTOR = 30;
+
+    /** In build durations: the {@link ModeledChange#frontTime} from which a change is late. */
+    private static final double MAX_FRONT_TIME = 3;
 
     /** In build durations. */
     private static final double WEIGHING_PERIOD = 0.1;
@@ -43,6 +51,7 @@ final class ChangeRisks {
                     && change.lastPassFundedAtMs
                             < attribution.getMainlineFault().sinceMs()
                     && attribution.hasMainlineFaultOn(change.spec.targets());
+            change.lacksWorker = model.lacksWorker(change.spec);
             change.defectRisk = change.defectPrior * change.unclearedCount / change.targets.length;
             if (change.isConflictRiskOutdated) {
                 updateConflictRisk(model, change);
@@ -56,6 +65,21 @@ final class ChangeRisks {
             change.keepsOrder = AcceptanceOrder.keepsOrder(model, change);
             change.awaitsAdmission = !change.isQueuedForLanding();
         }
+    }
+
+    /** Adds {@code elapsed} build durations to the time of the oldest change that could be built and could land. */
+    static void advanceFrontTime(ChangeModel model, double elapsed) {
+        if (model.queue.getLandingPause() == null && !model.queue.getLedger().isFundingPaused()) {
+            model.getChanges().stream()
+                    .filter(change -> change.isBuildable && !change.hasMainlineFault && !change.lacksWorker)
+                    .min(Comparator.comparing(ModeledChange::getPending, PendingChange.ACCEPTANCE_ORDER))
+                    .ifPresent(change -> change.frontTime += elapsed);
+        }
+    }
+
+    /** The changes of a burst have equal ages, so without this distinction all of their probes would precede the first admission. */
+    static boolean isLate(ModeledChange change) {
+        return change.frontTime > MAX_FRONT_TIME;
     }
 
     /** Sums the risks of the untested conflicts with the changes that land before {@code change}, or may do so. */
@@ -91,14 +115,32 @@ final class ChangeRisks {
                 && (change.failureRisk > minRisk || change.hasMergeFailure || change.failureCount >= MAX_FAILURE_COUNT);
     }
 
+    /**
+     * Returns whether {@code change} has failed so often that its next build must wait until its dependencies are final. Further
+     * failures may count for nothing, and would keep the slots from those dependencies.
+     */
+    static boolean awaitsDependencies(PendingChange change, int capacity) {
+        int maxFailureCount =
+                capacity < VerdictAttempt.MIN_CONCURRENT_CAPACITY ? MAX_SMALL_FARM_FAILURE_COUNT : MAX_FAILURE_COUNT;
+        return change.hasDependencies()
+                && change.getConclusiveBuilds().stream()
+                                .filter(build -> build.getRecord().result() == BuildResult.FAILED)
+                                .count()
+                        >= maxFailureCount;
+    }
+
     /** Returns whether the model has no need of further failures of {@code change}. Those that the rules count must still match. */
     static boolean isCertainToFail(ModeledChange change) {
         return change.blame > MIN_FAILURE_RISK && change.failureRisk > change.blame / 2;
     }
 
-    /** Returns whether {@code change} is left to the rules for lost builds, which count only its own builds in the queue. */
-    static boolean isLosingBuilds(ModeledChange change) {
-        return change.lostBuildCount >= MAX_LOST_BUILD_COUNT;
+    /**
+     * Returns whether the policy has given up on {@code change}. It then enters the queue, stays there, and gets only builds of its
+     * own. The ordinary rules for failed and lost builds count only those, and end it.
+     */
+    static boolean needsOwnBuilds(ModeledChange change) {
+        return change.lostBuildCount >= MAX_LOST_BUILD_COUNT
+                || (change.setbackCount >= MAX_SETBACK_COUNT && !change.hasMainlineFault);
     }
 
     /**
@@ -127,7 +169,7 @@ final class ChangeRisks {
     /** Returns whether {@code change} may share a probe. Suspects that always fail together keep equal shares of the blame, so that must end. */
     static boolean canShareProbe(ModeledChange change) {
         return change.isBuildable
-                && !isLosingBuilds(change)
+                && !needsOwnBuilds(change)
                 && !change.hadMergeFailure
                 && change.failureCount < MAX_FAILURE_COUNT;
     }
@@ -137,8 +179,8 @@ final class ChangeRisks {
         PendingChange pending = change.getPending();
         return change.attempt == null
                 && change.failureCount < MAX_FAILURE_COUNT
-                && change.frontFailureCount < MAX_FRONT_FAILURE_COUNT
-                && !isLosingBuilds(change)
+                && !change.lacksWorker
+                && !needsOwnBuilds(change)
                 && GroupRules.isGroupable(pending)
                 && pending.getHoldHistory().separableContainers().isEmpty();
     }
@@ -151,7 +193,7 @@ final class ChangeRisks {
         GroupingParameters parameters = model.parameters;
         double age = model.getElapsed(change.waitingSinceMs);
         change.nextWeighingAtMs = model.nowMs + model.toMs(WEIGHING_PERIOD);
-        change.weight = computeAgeWeight(model, age)
+        change.weight = computeAgeWeight(model, age) * (isLate(change) ? LATE_WEIGHT_FACTOR : 1)
                 + (change.getPending().isUrgent() || change.getPending().isPrioritized() ? URGENT_WEIGHT : 0);
         change.ageFactor = Math.min(
                 parameters.maxAgeFactor, 1 + age / Math.max(1, model.getTypicalLatency() * parameters.ageScale));

@@ -1,11 +1,8 @@
 package io.mergeq.planner.grouping;
 
 import io.mergeq.core.command.Command;
-import io.mergeq.core.model.BuildResult;
-import io.mergeq.core.state.PendingChange;
 import io.mergeq.planner.JobAdmission;
 import io.mergeq.planner.verdict.FailureAssessor;
-import io.mergeq.planner.verdict.Failures;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -36,6 +33,7 @@ final class GroupAllocator {
 
     private final ChangeModel model;
     private final GroupOrder order;
+    private final ChangeIntake intake;
     private final SlotPrice price;
     private final FailureAssessor assessor;
     private final Queue<Candidate> candidates =
@@ -52,7 +50,9 @@ final class GroupAllocator {
     private double secondProbeThreshold;
     private long probeCount;
 
-    GroupAllocator(ChangeModel model, GroupOrder order, SlotPrice price, FailureAssessor assessor) {
+    GroupAllocator(
+            ChangeModel model, GroupOrder order, ChangeIntake intake, SlotPrice price, FailureAssessor assessor) {
+        this.intake = intake;
         this.model = model;
         this.order = order;
         this.price = price;
@@ -163,7 +163,7 @@ final class GroupAllocator {
             expandGroup(group);
             return;
         } else if (first.getPending().isFailureDeferred()
-                || (group.members.size() == 1 && keepsFailingBehindDependencies(first.getPending()))
+                || (group.members.size() == 1 && ChangeRisks.awaitsDependencies(first.getPending(), capacity))
                 || (ChangeRisks.isCertainToFail(first)
                         && first.failureCount > 1
                         && first.getPending().hasDependencies())) {
@@ -180,15 +180,6 @@ final class GroupAllocator {
             candidates.add(
                     new Candidate(maxProbability * getPriority(group), group.members, false, () -> expandGroup(group)));
         }
-    }
-
-    /** A change that cannot be held, and has a conflict or does not merge, would otherwise be built until its dependencies are final. */
-    private static boolean keepsFailingBehindDependencies(PendingChange change) {
-        return change.hasDependencies()
-                && change.getConclusiveBuilds().stream()
-                                .filter(build -> build.getRecord().result() == BuildResult.FAILED)
-                                .count()
-                        >= Failures.MAX_MATCHING_FAILURES;
     }
 
     private void expandGroup(Group group) {
@@ -239,7 +230,7 @@ final class GroupAllocator {
                 || !change.isBuildable
                 || (parent != null && (!parent.isQueued || parent.attempt != null))) {
             return false;
-        } else if (ChangeRisks.isLosingBuilds(change)) {
+        } else if (ChangeRisks.needsOwnBuilds(change)) {
             return true;
         }
         return !change.hasMainlineFault
@@ -271,16 +262,16 @@ final class GroupAllocator {
                                 || change.hasMergeFailure
                                 || change.failureRisk < model.parameters.verdictRisk
                                 || VerdictAttempt.canBegin(change)))
-                || ChangeRisks.isLosingBuilds(change)) {
+                || ChangeRisks.needsOwnBuilds(change)
+                // A probe cannot decide such a change, and its failure cannot take it out of the queue.
+                || (change.isQueued && !intake.canHoldChange(change.getPending()))) {
             return false;
         }
         boolean isRetryDue = change.lastFailureAtMs < model.nowMs - model.toMs(RETRY_INTERVAL);
         if (change.hasMainlineFault) {
             return !change.isQueued && change.testNeed == 1 && isRetryDue;
         } else if (ChangeRisks.isVerified(model, change)
-                || (change.isQueued
-                        && (change.getPending().isFailureDeferred()
-                                || keepsFailingBehindDependencies(change.getPending())))) {
+                || (change.isQueued && change.getPending().isFailureDeferred())) {
             return false;
         } else if (change.blame > model.parameters.soloBlame) {
             return change.runningTestCount == 0

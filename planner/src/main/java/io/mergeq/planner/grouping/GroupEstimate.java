@@ -75,8 +75,10 @@ final class GroupEstimate {
             maxAgeFactor = Math.max(maxAgeFactor, change.ageFactor);
         }
         int totalSize = size + changes.size();
-        return cost.computeCost(
-                totalSize, model.durations.predictRatio(totalSize, totalWork), totalHazard, maxAgeFactor);
+        return model.sizeLimit.allowsBuild(totalSize, totalWork)
+                ? cost.computeCost(
+                        totalSize, model.durations.predictRatio(totalSize, totalWork), totalHazard, maxAgeFactor)
+                : Double.POSITIVE_INFINITY;
     }
 
     private void measureChange(ModeledChange change) {

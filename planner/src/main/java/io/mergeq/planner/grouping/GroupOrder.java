@@ -64,8 +64,10 @@ final class GroupOrder {
             }
             hazard += ModeledChange.toHazard(member.blame);
         }
-        return group.members.get(0).coverage < MIN_KEPT_COVERAGE
+        return group.members.stream().anyMatch(member -> member.coverage < MIN_KEPT_COVERAGE)
                 && (hazard > model.parameters.splitHazard
+                        || !model.sizeLimit.allowsBuild(
+                                group.members.size(), new GroupEstimate(model, group.members).getWork())
                         || group.members.size() > GroupRules.getMaxGroupSize(model.queue));
     }
 

@@ -69,11 +69,11 @@ final class GroupPlanner implements Planner {
         this.inference = new FailureInference(model);
         this.builds = new LiveBuilds(model);
         this.order = new GroupOrder(model);
-        this.intake = new ChangeIntake(model, order);
+        this.intake = new ChangeIntake(model, order, new ParkedChanges(model, inference));
         this.follower = new QueueFollower(model, inference, builds, order, intake);
         this.review = new QueueReview(model, builds, intake);
         this.price = new SlotPrice(model);
-        this.allocator = new GroupAllocator(model, order, price, assessor);
+        this.allocator = new GroupAllocator(model, order, intake, price, assessor);
         model.durations.learnLowerBound(load.getTimeScaleMs());
         follower.restoreState();
         this.updatedAtMs = queue.getTimeMs();
@@ -184,6 +184,8 @@ final class GroupPlanner implements Planner {
 
     private void updateModel() {
         model.durations.learnLowerBound(load.getTimeScaleMs());
+        ChangeRisks.advanceFrontTime(model, model.getElapsed(updatedAtMs));
+        model.updateWorkers();
         boolean hasMoreChanges = intake.fillModel(allowance.getCapacity());
         updatedAtMs = model.nowMs;
         nextRefreshAtMs = model.nowMs
@@ -192,7 +194,7 @@ final class GroupPlanner implements Planner {
                         : Math.max(MIN_REFRESH_PERIOD_MS, model.toMs(REFRESH_PERIOD)));
         follower.resetEventCount();
         model.adjustParameters();
-        if (model.durations.getMinWorkShare() > model.parameters.maxWorkShare) {
+        if (model.durations.getMinWorkShare() > model.parameters.maxWorkShare || model.sizeLimit.excludesGroups()) {
             load.suspendGroups(model.nowMs);
         }
         model.rates.advanceTime(model.nowMs);
@@ -218,6 +220,7 @@ final class GroupPlanner implements Planner {
             builds.stopUselessBuilds(
                     price, allowance.getFreeSlotCount() > model.parameters.spareSlotShare * capacity, commands);
         }
+        builds.stopBlockedGroups(commands);
         allocator.collectCandidates(capacity);
     }
 }

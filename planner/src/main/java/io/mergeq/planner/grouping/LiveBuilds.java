@@ -108,6 +108,17 @@ final class LiveBuilds {
         }
     }
 
+    /** Proposes to stop the groups that wait for an absent platform, because most of their members may not need it. */
+    void stopBlockedGroups(List<Command> commands) {
+        for (ModeledBuild build : builds.values()) {
+            if (build.build.isGroup()
+                    && model.awaitsAbsentWorker(build)
+                    && !model.queue.getLedger().isFundingPaused()) {
+                commands.add(new Command.PreemptBuild(build.id));
+            }
+        }
+    }
+
     /** Removes the final changes from the assumptions of {@code build}, and the omitted ones that are no longer ahead of it. */
     static void resolveAssumptions(ModeledBuild build) {
         long lastRank = build.members.get(build.members.size() - 1).rank;

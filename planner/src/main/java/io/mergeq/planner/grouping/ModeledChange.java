@@ -17,11 +17,15 @@ import org.jspecify.annotations.Nullable;
 final class ModeledChange {
     static final Comparator<ModeledChange> QUEUE_ORDER = Comparator.comparingLong(change -> change.rank);
 
+    private static final int LATE_SETBACK_WEIGHT = 4;
+
     final ChangeSpec spec;
     final long acceptedAtMs;
 
     /** When its latency began to count. The time for which a change of low priority was deferred does not. */
     long waitingSinceMs;
+
+    long enteredAtMs;
 
     /** The number of changes that entered the model earlier. */
     final long ordinal;
@@ -120,8 +124,11 @@ final class ModeledChange {
     /** Like {@link #failureCount}, with the failures that an outage or a broken mainline explains. */
     int totalFailureCount;
 
-    /** The failed builds since its latest pass that could have landed it, and assumed no other change. */
-    int frontFailureCount;
+    /** The finished probes and the failed groups of this member, and its returns to a hold. Nothing resets it. */
+    int setbackCount;
+
+    /** For how many build durations it has been the oldest change that could be built. */
+    double frontTime;
 
     int lostBuildCount;
     // Whether the change has not merged in a build since its latest pass, and in any build.
@@ -131,6 +138,10 @@ final class ModeledChange {
     boolean wasSuspect;
 
     boolean hasMainlineFault;
+
+    /** Whether one of its required jobs has no worker. */
+    boolean lacksWorker;
+
     long lastFailureAtMs = Long.MIN_VALUE;
 
     /** When the latest finished build of this member was funded, if that has passed. */
@@ -252,9 +263,12 @@ final class ModeledChange {
 
     void recordPass(ModeledBuild build) {
         lastPassFundedAtMs = build.fundedAtMs;
+        if (build.isProbe) {
+            recordSetback();
+        }
         failureCount = 0;
         totalFailureCount = 0;
-        frontFailureCount = 0;
+
         lostBuildCount = 0;
         hasPassedAttempt |= attempt != null;
         hasMergeFailure = false;
@@ -271,6 +285,11 @@ final class ModeledChange {
     void recordOwnFailure(BuildId build) {
         hasOwnFailure |= ownFailureBuild != null && !ownFailureBuild.equals(build);
         ownFailureBuild = build;
+    }
+
+    /** Each setback of a change that is late counts several times. */
+    void recordSetback() {
+        setbackCount += ChangeRisks.isLate(this) ? LATE_SETBACK_WEIGHT : 1;
     }
 
     void beginAttempt() {

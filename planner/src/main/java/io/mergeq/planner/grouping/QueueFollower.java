@@ -122,6 +122,9 @@ final class QueueFollower implements QueueObserver {
         ModeledChange change = model.findChange(id);
         if (outcome == null) {
             if (change != null) {
+                if (change.group != null && !change.hasMainlineFault) {
+                    change.recordSetback();
+                }
                 // The same transition may have released it again.
                 change.group = null;
                 change.idleSinceMs = model.nowMs;

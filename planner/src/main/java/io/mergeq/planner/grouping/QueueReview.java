@@ -104,7 +104,7 @@ final class QueueReview {
                     && !change.getPending().getRunningBuilds().isEmpty();
             return (!ChangeRisks.needsVerdict(change, MIN_ATTEMPT_RISK) && !awaitsResult)
                     || VerdictAttempt.hasHeldPredecessor(change);
-        } else if (ChangeRisks.isLosingBuilds(change)) {
+        } else if (ChangeRisks.needsOwnBuilds(change)) {
             return false;
         }
         return (change.hasMainlineFault && change.landingBuilds.stream().noneMatch(ModeledBuild::canLand))

@@ -7,7 +7,6 @@ import io.mergeq.core.state.Build;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.VerdictRules;
 import io.mergeq.planner.verdict.FailureAssessor;
-import io.mergeq.planner.verdict.Failures;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +56,7 @@ final class VerdictAttempt {
         PendingChange pending = change.getPending();
         List<Build> runningBuilds = pending.getRunningBuilds();
         if (pending.isFailureDeferred()
-                || hasExhaustedEarlyBuilds(pending)
+                || ChangeRisks.awaitsDependencies(pending, capacity)
                 || runningBuilds.size() >= 2
                 || (capacity >= MIN_CONCURRENT_CAPACITY
                         && model.nowMs < nextReviewAtMs
@@ -98,14 +97,6 @@ final class VerdictAttempt {
                 ? model.nowMs + model.toMs(REVIEW_PERIOD)
                 : Long.MIN_VALUE;
         return commands;
-    }
-
-    /**
-     * Further failures may count for nothing, such as those on a worker that has passed no build, and would keep the slots from the
-     * dependencies. Once those are final, the leader chooses the worker that confirms the failure.
-     */
-    private static boolean hasExhaustedEarlyBuilds(PendingChange change) {
-        return change.hasDependencies() && Failures.listFailures(change).size() >= Failures.MAX_MATCHING_FAILURES;
     }
 
     /** A change that has passed an attempt fails only some builds, so it needs more for two failures before it is held again. */

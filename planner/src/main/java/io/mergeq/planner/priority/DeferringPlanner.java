@@ -46,6 +46,9 @@ public final class DeferringPlanner implements Planner {
     /** The active changes that were admitted because a verdict waits for them. They have a guaranteed share of their own. */
     private final Set<PendingChange> expeditedChanges = new HashSet<>();
 
+    /** The active changes that could be built in the latest round. Only they count toward any limit. */
+    private Set<PendingChange> buildableChanges = Set.of();
+
     private SlotAllowance allowance;
     private boolean wasExclusiveRound;
 
@@ -109,7 +112,7 @@ public final class DeferringPlanner implements Planner {
     @Override
     public SlotDemand getDemand() {
         SlotDemand demand = delegate.getDemand();
-        return changes.deferred.isEmpty() || changes.active.size() >= allowance.getPoolSize()
+        return changes.deferred.isEmpty() || buildableChanges.size() >= allowance.getPoolSize()
                 ? demand
                 : demand.withRoundAt(getMinFreeSlotCount());
     }
@@ -130,16 +133,27 @@ public final class DeferringPlanner implements Planner {
         changes.promoted.stream()
                 .filter(change -> canEnterGraph(change, selected))
                 .forEachOrdered(selected::add);
-        expeditedChanges.retainAll(changes.active);
-        int guaranteedCount = countGuaranteedChanges() - (changes.active.size() - expeditedChanges.size());
-        addChanges(guaranteedCount, change -> true, selected);
+        buildableChanges = changes.listBuildableChanges();
+        expeditedChanges.retainAll(buildableChanges);
+        int guaranteedCount = countGuaranteedChanges() - (buildableChanges.size() - expeditedChanges.size());
+        // One change is enough to make the queue ask for the workers that it lacks.
+        boolean awaitsWorker = changes.active.stream()
+                .anyMatch(change -> !buildableChanges.contains(change) && changes.lacksWorker(change));
+        Predicate<PendingChange> hasWorkers = change -> !awaitsWorker || !changes.lacksWorker(change);
+        addChanges(guaranteedCount, hasWorkers, selected);
+        // Later changes that were promoted must not use up the guarantee.
+        addChanges(1, hasWorkers.and(this::precedesBuildableChanges), selected);
         addAwaitedChanges(selected);
         if (countSpareSlots() > selected.size()) {
             TargetDepths depths =
                     new TargetDepths(MAX_TARGET_DEPTH, Stream.concat(changes.active.stream(), selected.stream()));
-            addChanges(countSpareSlots(), depths::tryAddChange, selected);
+            addChanges(countSpareSlots(), hasWorkers.and(depths::tryAddChange), selected);
         }
         return selected;
+    }
+
+    private boolean precedesBuildableChanges(PendingChange change) {
+        return buildableChanges.stream().allMatch(other -> PendingChange.ACCEPTANCE_ORDER.compare(change, other) < 0);
     }
 
     private void addAwaitedChanges(Set<PendingChange> selected) {
@@ -182,12 +196,15 @@ public final class DeferringPlanner implements Planner {
                 ? 0
                 : Math.min(
                         allowance.getFreeSlotCount() - getMinFreeSlotCount() + 1,
-                        allowance.getPoolSize() - changes.active.size());
+                        allowance.getPoolSize() - buildableChanges.size());
     }
 
     /** Returns the number of free slots from which one is spare, after those for the changes that were admitted before. */
     private int getMinFreeSlotCount() {
-        return (int) Math.ceil(SPARE_SLOT_SHARE * allowance.getPoolSize()) + changes.unfunded.size();
+        return (int) Math.ceil(SPARE_SLOT_SHARE * allowance.getPoolSize())
+                + (int) changes.unfunded.stream()
+                        .filter(buildableChanges::contains)
+                        .count();
     }
 
     private static List<ChangeId> listIds(List<PendingChange> changes) {

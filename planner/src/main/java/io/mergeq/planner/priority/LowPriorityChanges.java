@@ -6,9 +6,11 @@ import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.HoldReason;
 import io.mergeq.core.model.Priority;
+import io.mergeq.core.state.JobLedger;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -77,6 +80,33 @@ final class LowPriorityChanges {
                 }
             }
         }
+    }
+
+    /** Returns the {@link #active} changes that wait neither for a worker nor for an ancestor with a hold of its own. */
+    Set<PendingChange> listBuildableChanges() {
+        Map<PendingChange, Boolean> isBuildableByChange = new HashMap<>();
+        for (PendingChange change : active) {
+            List<PendingChange> stack = new ArrayList<>();
+            PendingChange ancestor = change;
+            while (ancestor != null && !isBuildableByChange.containsKey(ancestor)) {
+                stack.add(ancestor);
+                ChangeId parentId = ancestor.getSpec().parent();
+                ancestor = parentId == null ? null : queue.findUndecidedChange(parentId);
+            }
+            boolean isBuildable = isBuildableByChange.getOrDefault(ancestor, true);
+            for (int index = stack.size() - 1; index >= 0; index--) {
+                isBuildable = isBuildable && stack.get(index).needsBuilds() && !lacksWorker(stack.get(index));
+                isBuildableByChange.put(stack.get(index), isBuildable);
+            }
+        }
+        return active.stream()
+                .filter(change -> isBuildableByChange.getOrDefault(change, false))
+                .collect(Collectors.toSet());
+    }
+
+    boolean lacksWorker(PendingChange change) {
+        JobLedger jobs = queue.getLedger().getJobs();
+        return !jobs.selectJobs(change.getSpec().targets()).stream().allMatch(jobs::hasWorker);
     }
 
     void admitChange(PendingChange change) {

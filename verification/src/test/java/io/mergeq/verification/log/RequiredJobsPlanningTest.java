@@ -27,6 +27,8 @@ import io.mergeq.core.model.RunSpec;
 import io.mergeq.core.model.SessionId;
 import io.mergeq.core.model.Submission;
 import io.mergeq.core.state.BuildFailure;
+import io.mergeq.core.state.LandableUnit;
+import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.core.state.Run;
 import io.mergeq.core.state.VerdictRules;
@@ -88,6 +90,31 @@ class RequiredJobsPlanningTest {
         runUntilFinal("server-b0");
 
         assertThat(queue.getFinalCount(FinalState.LANDED)).isBetween(2L, 5L);
+    }
+
+    @Test
+    void platformThatStopsDuringAGroupBlocksOnlyItsOwnChanges() {
+        applyCommand(new Command.InitializeGroupSize(32));
+        applyCommand(new Control.SetBudget(4, "admin"));
+        openSession("macos", 0, 2);
+        for (int index = 0; index < 5; index++) {
+            submitChanges("server" + index + "-", 5);
+            submitChanges("ios" + index + "-", 1);
+        }
+        runUntil(() -> queue.getGroups().getGroups().stream()
+                .anyMatch(group -> group.getKind() != BuildKind.PROBE
+                        && group.getRuns().stream()
+                                .anyMatch(run -> run.getSpec().job().equals("macos"))
+                        && group.getMembers().stream().anyMatch(RequiredJobsPlanningTest::isServerChange)));
+
+        applyCommand(new Command.CloseSession(new SessionId("macos-0"), Command.CloseSession.SHUTDOWN));
+
+        runUntil(() -> LandableUnit.findUnits(queue, Integer.MAX_VALUE).stream()
+                .flatMap(unit -> unit.changes().stream())
+                .toList()
+                .containsAll(queue.getPendingAndHeldChanges().stream()
+                        .filter(RequiredJobsPlanningTest::isServerChange)
+                        .toList()));
     }
 
     @Test
@@ -196,6 +223,10 @@ class RequiredJobsPlanningTest {
         }
 
         assertThat(queue.getMainline().getBreakage()).isNotNull();
+    }
+
+    private static boolean isServerChange(PendingChange change) {
+        return change.getId().value().startsWith("server");
     }
 
     private void pushDirectly(String target) {
