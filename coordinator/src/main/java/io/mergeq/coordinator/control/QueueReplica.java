@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.control;
 
+import java.util.function.LongPredicate;
+
 import io.mergeq.coordinator.clock.QueueClock;
 import io.mergeq.coordinator.lease.SuspicionTimers;
 import io.mergeq.coordinator.planning.PlannerReplica;
@@ -52,6 +54,7 @@ public final class QueueReplica {
     private final CommandMetrics commandMetrics = new CommandMetrics();
     private final EventSequences eventSequences = new EventSequences();
     private Listener listener = new Listener() {};
+    private volatile LongPredicate epochCheck = epoch -> true;
     private @Nullable Long leaderTerm;
     private @Nullable ReadReplica readReplica;
 
@@ -70,6 +73,15 @@ public final class QueueReplica {
     public void startReadReplica(EventLoop readLoop) {
         readReplica = ReadReplica.create(readLoop, store);
         followers.add(readReplica.follower());
+    }
+
+    /** Sets what decides, for an epoch's number, whether the builds of its predecessor have ended once their leases have. It must not block. */
+    public void setEpochCheck(LongPredicate check) {
+        epochCheck = check;
+    }
+
+    boolean mayEndPreviousEpoch() {
+        return epochCheck.test(store.getView().getCluster().getEpoch());
     }
 
     /** Holds every answer until the replayed state is verified. Call it before the log starts. */

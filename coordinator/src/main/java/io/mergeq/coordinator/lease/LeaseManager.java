@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.lease;
 
+import java.util.function.BooleanSupplier;
+
 import io.mergeq.coordinator.ControlSettings;
 import io.mergeq.coordinator.clock.QueueClock;
 import io.mergeq.coordinator.routing.CommandExecutor;
@@ -52,6 +54,7 @@ public final class LeaseManager {
     private final SlotLedger ledger;
     private final Supplier<CompletableFuture<Void>> leadershipCheck;
     private final ToLongFunction<WorkerSession> suspectedDurationMs;
+    private final BooleanSupplier mayEndPreviousEpoch;
 
     private final CommandExecutor commands;
     /** The tick of each session's last renewal. A session leaves this map when its expiry is decided. */
@@ -84,6 +87,7 @@ public final class LeaseManager {
             SlotLedger ledger,
             Supplier<CompletableFuture<Void>> leadershipCheck,
             ToLongFunction<WorkerSession> suspectedDurationMs,
+            BooleanSupplier mayEndPreviousEpoch,
             CommandExecutor commands) {
         this.loop = loop;
         this.clock = clock;
@@ -91,6 +95,7 @@ public final class LeaseManager {
         this.ledger = ledger;
         this.leadershipCheck = leadershipCheck;
         this.suspectedDurationMs = suspectedDurationMs;
+        this.mayEndPreviousEpoch = mayEndPreviousEpoch;
 
         this.commands = commands;
         ledger.getSessions().forEach(session -> renewalTicks.put(session.id(), 0L));
@@ -183,7 +188,10 @@ public final class LeaseManager {
             // Only a suspicion proves that no earlier leader has renewed the session since it logged the silence.
             long leaseAgeMs = Math.max(getSession(id).suspected() ? totalSilenceMs : silenceMs, timerMs);
             if (leaseAgeMs >= getSession(id).leaseMs() + settings.leaseMarginMs()) {
-                expiredSessions.add(id);
+                // A lease bounds only the builds of workers.
+                if (!id.equals(SessionId.PREVIOUS_EPOCH) || mayEndPreviousEpoch.getAsBoolean()) {
+                    expiredSessions.add(id);
+                }
             } else if (totalSilenceMs >= settings.suspicionTimeoutMs()
                     && !getSession(id).suspected()) {
                 proposeCommand(id, new Command.SetSessionSuspected(id, true));

@@ -69,6 +69,20 @@ class EpochTest {
     }
 
     @Test
+    void nothingIsFundedWhileRunsOfALostQueueAreOpen() {
+        cluster.hasLostCiRuns = true;
+        cluster.recoverFromEntries(startBuildsToLose());
+        submitChanges("new", NEW_BUILD_DURATION_S);
+
+        cluster.loop.advanceTime(600_000);
+        assertThat(cluster.getLedger().getChargedBuilds()).isEmpty();
+
+        cluster.hasLostCiRuns = false;
+        cluster.loop.advanceTime(5_000);
+        assertThat(cluster.getLedger().getChargedBuilds()).hasSize(VirtualCluster.BUDGET);
+    }
+
+    @Test
     void epochSurvivesAFailedFirstTermAndStartsOnlyOnce() {
         startBuildsToLose();
         cluster.consensus.failsProposals = true;

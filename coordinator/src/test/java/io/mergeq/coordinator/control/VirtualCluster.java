@@ -52,6 +52,8 @@ final class VirtualCluster {
     boolean usesFence;
 
     /** Creates a cluster with a lease of 60 s, in which each node's wall clock is one hour behind the previous node's. */
+    boolean hasLostCiRuns;
+
     VirtualCluster(long seed) {
         this(seed, (peerId, service) -> service);
     }
@@ -92,6 +94,7 @@ final class VirtualCluster {
             stores.put(nodeId, QueueStore.createInMemory());
             QueueReplica replica = new QueueReplica(
                     loop, loop, Clock.fixed(wallTime, ZoneOffset.UTC), stores.get(nodeId), Policy.SINGLE_PATH);
+            replica.setEpochCheck(epoch -> !hasLostCiRuns);
             ControlSettings settings = new ControlSettings(
                     nodeId, BUDGET, 1, Policy.SINGLE_PATH, 60_000, 5_000, 10_000, PendingLimits.NONE, usesFence);
             Controller controller = new Controller(
