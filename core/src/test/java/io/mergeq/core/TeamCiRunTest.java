@@ -76,6 +76,16 @@ class TeamCiRunTest {
     }
 
     @Test
+    void releasedBranchIsChargedAgainOnlyOnce() {
+        Command charge = new Command.ChargeCiBranch(createBranch(new BuildId(9), 1));
+
+        applyCommand(charge);
+
+        assertThat(findRejection(charge)).isNotNull();
+        assertThat(machine.getView().getLedger().getFreeSlotCount()).isEqualTo(1);
+    }
+
+    @Test
     void cancelledRunKeepsItsSlotUntilTheCiConfirmsItsEnd() {
         BuildId run = fundRun(BuildKind.SPECULATIVE);
         fundRun(BuildKind.HEDGE);

@@ -213,7 +213,7 @@ public final class ConnectCommand implements Callable<Integer> {
         }
     }
 
-    private static Optional<SetupRequirement.Result> findRepositoryMismatch(RepositoryConfig repository, CodeHost host)
+    private Optional<SetupRequirement.Result> findRepositoryMismatch(RepositoryConfig repository, CodeHost host)
             throws IOException {
         if (GitCredentialRefresher.isHostRepository(repository)) {
             return Optional.empty();
@@ -222,7 +222,8 @@ public final class ConnectCommand implements Callable<Integer> {
         String requirement = repository.codeHost().orElseThrow().repository() + " is the cluster's repository, "
                 + Git.redactCredentials(repository.url());
         try {
-            return RemoteQuery.queryRemote(repository.url(), new RepositoryComparison(repository, host)::findDifference)
+            RepositoryComparison comparison = new RepositoryComparison(repository, host);
+            return RemoteQuery.queryRemote(repository.url(), checksOnly || repository.isShadow() ? comparison::findDifference : comparison::findDifferenceByPush)
                     .map(difference -> new SetupRequirement.Result(
                             requirement,
                             SetupRequirement.State.MISSING,

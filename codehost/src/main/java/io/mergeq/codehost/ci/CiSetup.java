@@ -19,14 +19,29 @@ public final class CiSetup {
 
     /** Returns the requirements on the CI system itself. */
     public static Stream<SetupRequirement> listRequirements(CiHost host, CiConfig config) {
-        CiClient client = CiClient.create(host, config);
-        // No CI knows this run, so its cancellation only reads.
-        CiRun run = new CiRun(SAMPLE_BRANCH, "1".repeat(40), List.of("sample"), client.reporter(), Instant.now());
         return config.cancellation().stream()
                 .filter(CiCancellation.Buildbot.class::isInstance)
                 .map(buildbot -> new SetupRequirement(
                         "the Buildbot at " + ((CiCancellation.Buildbot) buildbot).url() + " lists its builds to mergeq",
-                        () -> !client.canceller().cancelRuns(List.of(run)).isEmpty(),
+                        () -> {
+                            probeCi(host, config);
+                            return true;
+                        },
                         null));
+    }
+
+    /** Returns whether the CI has an API apart from the code host's, which can be read without an effect. */
+    public static boolean canProbe(CiConfig config) {
+        return config.cancellation()
+                .filter(CiCancellation.Buildbot.class::isInstance)
+                .isPresent();
+    }
+
+    /** Throws a {@link io.mergeq.codehost.CodeHostException} unless the CI, for which {@link #canProbe} must hold, answers. */
+    public static void probeCi(CiHost host, CiConfig config) {
+        CiClient client = CiClient.create(host, config);
+        client.canceller()
+                .findEndedRuns(List.of(
+                        new CiRun(SAMPLE_BRANCH, "1".repeat(40), List.of("sample"), client.reporter(), Instant.now())));
     }
 }

@@ -17,6 +17,7 @@ final class CiDriver {
         void requestStep();
     }
 
+    private final AssumptionMonitor assumptions;
     private final RunTracker tracker;
     private final BranchPusher pusher;
     private final RunObserver observer;
@@ -37,7 +38,8 @@ final class CiDriver {
             LongSupplier clockMs,
             Function<CiStep, StepScheduler> schedulerFactory) {
         this.clockMs = clockMs;
-        this.tracker = new RunTracker(client, settings);
+        this.assumptions = new AssumptionMonitor(queue, client.host(), clockMs);
+        this.tracker = new RunTracker(client, settings, assumptions::isTrusted);
         this.outages = new PushMonitor(queue, limit.getIntervalMs(), clockMs);
         this.pusher = new BranchPusher(
                 queue,
@@ -48,12 +50,13 @@ final class CiDriver {
                 settings.maxBranchesPerPush(),
                 () -> client.host().getMaxRunsPerPush(client.reporter()),
                 clockMs);
-        this.observer = new RunObserver(queue, client.host(), tracker, settings, clockMs);
+        this.observer = new RunObserver(queue, client.host(), tracker, assumptions, settings, clockMs);
         this.canceller = new RunCanceller(client.canceller(), gate, tracker, settings, clockMs);
         this.pushSteps = schedulerFactory.apply(pusher);
         this.observeSteps = schedulerFactory.apply(observer);
         this.outageSteps = schedulerFactory.apply(outages);
         outages.setChangeListener(outageSteps::requestStep);
+        assumptions.setReadListener(schedulerFactory.apply(assumptions)::requestStep);
         pusher.setRecordListener(observeSteps::requestStep);
         observer.setCancellationListener(schedulerFactory.apply(canceller)::requestStep);
         canceller.setProgressListener(observeSteps::requestStep);
@@ -70,6 +73,8 @@ final class CiDriver {
     void observeWebhook(String commit) {
         if (tracker.updateRun(commit, run -> run.requestRead(clockMs.getAsLong()))) {
             observeSteps.requestStep();
+        } else {
+            assumptions.observeWebhook(commit);
         }
     }
 
@@ -80,6 +85,7 @@ final class CiDriver {
     Optional<String> findProblem() {
         return pusher.findProblem()
                 .or(outages::findProblem)
+                .or(assumptions::findProblem)
                 .or(observer::findProblem)
                 .or(canceller::findProblem);
     }

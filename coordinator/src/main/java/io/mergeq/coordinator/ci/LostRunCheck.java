@@ -1,16 +1,14 @@
 package io.mergeq.coordinator.ci;
 
 import io.mergeq.api.HealthProblem;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CodeHosts;
 import io.mergeq.config.RepositoryCatalog;
+import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.tasks.SharedThreads;
 import io.mergeq.coordinator.tasks.TaskGroup;
-import java.util.stream.Stream;
-
-import io.mergeq.codehost.CodeHostException;
-import io.mergeq.config.RepositoryConfig;
 import io.mergeq.core.model.CiBranch;
 import io.mergeq.core.model.CiLedger;
 import io.mergeq.core.model.SessionId;
@@ -21,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Keeps a new epoch from funding builds while the team's CI may execute runs that no queue will adopt, because the entries that added their
@@ -75,7 +74,8 @@ public final class LostRunCheck {
     /** Creates the check of the repositories in {@code catalog}. */
     public LostRunCheck(RepositoryCatalog catalog) {
         this(
-                () -> Stream.concat(Stream.of(catalog.getConfig("")), catalog.listConfigs().stream()).toList(),
+                () -> Stream.concat(Stream.of(catalog.getConfig("")), catalog.listConfigs().stream())
+                        .toList(),
                 catalog::getConfig,
                 new GitRunReader(new CodeHosts()));
     }
@@ -89,8 +89,10 @@ public final class LostRunCheck {
                 TaskGroup.Scope.ANY_NODE,
                 CHECK_INTERVAL_MS,
                 () -> runCheck(
-                        cluster.getNodeStatus().isLeader() && !listCiRepositories().isEmpty()
-                                ? cluster.readCopy((view, submissions) -> Epoch.findStartingEpoch(view.getCluster())).join()
+                        cluster.getNodeStatus().isLeader()
+                                        && !listCiRepositories().isEmpty()
+                                ? cluster.readCopy((view, submissions) -> Epoch.findStartingEpoch(view.getCluster()))
+                                        .join()
                                 : Optional.empty()));
         return tasks;
     }

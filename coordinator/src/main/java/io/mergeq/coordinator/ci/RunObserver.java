@@ -33,6 +33,7 @@ final class RunObserver implements CiStep {
     private final CiQueue queue;
     private final CiHost host;
     private final RunTracker tracker;
+    private final AssumptionMonitor assumptions;
     private final CiSettings settings;
     private final LongSupplier clockMs;
     private final RetryState reads = new RetryState();
@@ -43,7 +44,14 @@ final class RunObserver implements CiStep {
     /** The message of the latest run that ended without a result, until another has one. */
     private volatile @Nullable String latestLoss;
 
-    RunObserver(CiQueue queue, CiHost host, RunTracker tracker, CiSettings settings, LongSupplier clockMs) {
+    RunObserver(
+            CiQueue queue,
+            CiHost host,
+            RunTracker tracker,
+            AssumptionMonitor assumptions,
+            CiSettings settings,
+            LongSupplier clockMs) {
+        this.assumptions = assumptions;
         this.queue = queue;
         this.host = host;
         this.tracker = tracker;
@@ -87,6 +95,11 @@ final class RunObserver implements CiStep {
         if (commands.isEmpty() && computeReadAtMs() <= nowMs) {
             readRuns(nowMs);
             commands.addAll(listCommands());
+        }
+        if (!commands.isEmpty()) {
+            tracker.mapRuns(runs -> runs.flatMap(run -> run.findAssumedRelease().stream())
+                            .toList())
+                    .forEach(assumptions::recordRelease);
         }
         CiReports.commitReports(queue, commands);
         recordResults(commands);

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -26,9 +27,11 @@ final class RunTracker {
     private final Map<String, TrackedRun> runsByCommit = new LinkedHashMap<>();
     private final CiClient client;
     private final CiSettings settings;
+    private final Predicate<AssumptionMonitor.Assumption> isTrusted;
     private boolean hasReadQueue;
 
-    RunTracker(CiClient client, CiSettings settings) {
+    RunTracker(CiClient client, CiSettings settings, Predicate<AssumptionMonitor.Assumption> isTrusted) {
+        this.isTrusted = isTrusted;
         this.client = client;
         this.settings = settings;
     }
@@ -48,6 +51,7 @@ final class RunTracker {
                                 settings,
                                 client.canceller(),
                                 this::getMaxPassDurationMs,
+                                isTrusted,
                                 state.timeMs(),
                                 nowMs));
                 run.updateRecord(record, state.timeMs(), nowMs);

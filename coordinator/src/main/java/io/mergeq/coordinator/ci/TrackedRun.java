@@ -11,6 +11,7 @@ import io.mergeq.codehost.ci.CiReporter;
 import io.mergeq.codehost.ci.CiRun;
 import io.mergeq.codehost.ci.CiRunEvaluator;
 import io.mergeq.codehost.ci.CiRunState;
+import io.mergeq.coordinator.ci.AssumptionMonitor.Assumption;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.BuildReport;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ final class TrackedRun {
     private final boolean readsCi;
     private final boolean acceptsRequests;
     private final LongSupplier maxPassDurationMs;
+    private final Predicate<Assumption> isTrusted;
     private final long fundedAtMs;
     private RunRecord record;
     private @Nullable CiRunState state;
@@ -84,6 +87,7 @@ final class TrackedRun {
             CiSettings settings,
             CiCanceller canceller,
             LongSupplier maxPassDurationMs,
+            Predicate<Assumption> isTrusted,
             long queueTimeMs,
             long nowMs) {
         CiBranch branch = Objects.requireNonNull(record.ciBranch());
@@ -97,6 +101,7 @@ final class TrackedRun {
         this.readsCi = canceller.readsCi();
         this.acceptsRequests = !canceller.equals(CiCanceller.UNSUPPORTED);
         this.maxPassDurationMs = maxPassDurationMs;
+        this.isTrusted = isTrusted;
         this.record = record;
         this.fundedAtMs = nowMs - (queueTimeMs - record.spec().startedAtMs());
         this.readAtMs = nowMs;
@@ -274,16 +279,35 @@ final class TrackedRun {
         return state != null && state.isInterrupted();
     }
 
+    /** Returns the release among {@link #listCommands}, if it rests on an assumption instead of the CI's reports. */
+    Optional<AssumptionMonitor.Release> findAssumedRelease() {
+        if (state == null
+                || state.hasEnded()
+                || endedAtMs != NEVER
+                || findReport().isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(new AssumptionMonitor.Release(
+                state.isInterrupted() && failsFast() ? Assumption.FAIL_FAST : Assumption.TIMEOUT,
+                Objects.requireNonNull(record.ciBranch()),
+                run,
+                state));
+    }
+
+    private boolean failsFast() {
+        return settings.failsFast() && isTrusted.test(Assumption.FAIL_FAST);
+    }
+
     private Optional<BuildReport> findReport() {
         boolean isCancelling = record.cancelReason() != null;
-        if (state != null && (state.hasEnded() || (state.isInterrupted() && settings.failsFast()))) {
+        if (state != null && (state.hasEnded() || (state.isInterrupted() && failsFast()))) {
             return readAtMs < computeContinuationEndMs() ? Optional.empty() : Optional.of(createResult(state));
         } else if (endedAtMs != NEVER && (isCancelling || (state != null && readAtMs >= endedAtMs))) {
             return Optional.of(createResultWithoutStatus("the CI has ended the run"));
         }
         // A CI that is down restarts its builds when it returns, so one that can be asked must confirm the end.
         boolean cannotBeConfirmed = readsCi ? progress == CiCanceller.Progress.NOT_FOUND : isCancelAttempted;
-        return hasTimedOut() && cannotBeConfirmed
+        return hasTimedOut() && cannotBeConfirmed && isTrusted.test(Assumption.TIMEOUT)
                 ? Optional.of(createResultWithoutStatus("the CI's timeout has passed"))
                 : Optional.empty();
     }
@@ -373,8 +397,7 @@ final class TrackedRun {
         boolean endsOtherCheck =
                 current.hasStoppedCheck() || !current.openJobs().isEmpty();
         return current.checks().containsValue(CheckState.UNREPORTED)
-                && !(endsOtherCheck
-                        && (settings.failsFast() || readsCi || run.reporter() instanceof CiReporter.Actions));
+                && !(endsOtherCheck && (failsFast() || readsCi || run.reporter() instanceof CiReporter.Actions));
     }
 
     private static String describeChecks(CiRunState state) {

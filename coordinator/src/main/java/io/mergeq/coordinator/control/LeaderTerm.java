@@ -80,7 +80,7 @@ final class LeaderTerm {
                 queue.getLedger(),
                 () -> log.confirmLeadership(term),
                 session -> replica.getSuspicionTimers().getSuspectedDurationMs(session, term),
- replica::mayEndPreviousEpoch,
+                replica::mayEndPreviousEpoch,
                 commands);
     }
 

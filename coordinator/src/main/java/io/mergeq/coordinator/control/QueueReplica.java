@@ -1,7 +1,5 @@
 package io.mergeq.coordinator.control;
 
-import java.util.function.LongPredicate;
-
 import io.mergeq.coordinator.clock.QueueClock;
 import io.mergeq.coordinator.lease.SuspicionTimers;
 import io.mergeq.coordinator.planning.PlannerReplica;
@@ -21,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,5 @@
 package io.mergeq.coordinator.lease;
 
-import java.util.function.BooleanSupplier;
-
 import io.mergeq.coordinator.ControlSettings;
 import io.mergeq.coordinator.clock.QueueClock;
 import io.mergeq.coordinator.routing.CommandExecutor;
@@ -22,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;

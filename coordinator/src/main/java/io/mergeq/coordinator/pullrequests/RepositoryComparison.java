@@ -3,11 +3,16 @@ package io.mergeq.coordinator.pullrequests;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.RepositoryConfig;
+import io.mergeq.git.CommitOptions;
+import io.mergeq.git.CommitWriter;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -42,6 +47,37 @@ public record RepositoryComparison(RepositoryConfig repository, CodeHost host) {
                 throw e;
             }
             return Optional.empty();
+        }
+    }
+
+    /**
+     * Like {@link #findDifference}, but also recognizes a copy with the same tips, by a temporary ref that it pushes to the git URL. Only
+     * Gitea documents that its API shows such a ref. If this machine cannot push, that is no evidence.
+     */
+    public Optional<String> findDifferenceByPush(Mirror mirror) throws GitException {
+        Optional<String> difference = findDifference(mirror);
+        if (difference.isPresent()
+                || GitCredentialRefresher.isHostRepository(repository)
+                || repository.codeHost().orElseThrow().type() != CodeHostConfig.Type.GITEA) {
+            return difference;
+        }
+        String ref = "refs/mergeq/comparison-" + UUID.randomUUID();
+        String commit = new CommitWriter(mirror, CommitOptions.DEFAULT)
+                .writeInternalCommit(
+                        mirror.getGit().runCommand("mktree").getFirstLine(),
+                        List.of(),
+                        Instant.now().getEpochSecond(),
+                        "[skip ci]\n");
+        if (mirror.pushRefs(List.of(commit + ":" + ref), TIMEOUT).exitStatus() != 0) {
+            return Optional.empty();
+        }
+        try {
+            return host.findRefCommit(ref).isPresent()
+                    ? Optional.empty()
+                    : Optional.of(
+                            "the code host does not show a ref that was pushed to the cluster's repository, so one is a copy of the other");
+        } finally {
+            mirror.pushRefs(List.of(":" + ref), TIMEOUT);
         }
     }
 

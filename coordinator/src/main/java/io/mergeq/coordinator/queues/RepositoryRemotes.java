@@ -1,13 +1,20 @@
 package io.mergeq.coordinator.queues;
 
+import com.google.common.collect.Streams;
 import io.mergeq.api.HealthProblem;
 import io.mergeq.codehost.CodeHostException;
+import io.mergeq.codehost.ci.CiSetup;
 import io.mergeq.config.ConfigException;
+import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.core.model.QueueName;
+import io.mergeq.git.GitException;
+import io.mergeq.git.Mirror;
 import io.mergeq.replication.Remotes;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -16,11 +23,13 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The git server and the code host of each repository, without which a leader lands nothing there. */
+/** The git server, the code host and the CI of each repository, without which a leader lands nothing there. */
 record RepositoryRemotes(QueueRegistry registry, ClusterHealth health) implements Remotes {
     private static final Logger LOGGER = LoggerFactory.getLogger(RepositoryRemotes.class);
     private static final String GIT = "git";
     private static final String CODE_HOST = "code host";
+    private static final String CI = "team CI";
+    private static final Duration PUSH_TIMEOUT = Duration.ofSeconds(20);
 
     @Override
     public Set<String> listIds() {
@@ -29,15 +38,15 @@ record RepositoryRemotes(QueueRegistry registry, ClusterHealth health) implement
 
     @Override
     public Set<String> listSuspectedIds() {
-        Set<String> hostProblemQueues = health.listProblems().stream()
-                .filter(problem -> problem.kind() == HealthProblem.Kind.CODE_HOST_UNAVAILABLE)
-                .map(problem -> Objects.requireNonNullElse(problem.queue(), QueueName.DEFAULT.value()))
-                .collect(Collectors.toSet());
+        Set<String> hostProblemQueues = listQueues(HealthProblem.Kind.CODE_HOST_UNAVAILABLE);
+        Set<String> ciProblemQueues = listQueues(HealthProblem.Kind.CI_RUN_STUCK);
         Set<String> ids = new HashSet<>();
         for (ManagedQueue queue : registry.getQueues()) {
             QueueSummary summary = queue.getSummary();
-            // The error of a landing may come from either. An idle queue among others is not worth the probes.
-            if (summary.hasRemoteError()
+            // The error of a landing or of a run may come from any of them. An idle queue among others is not worth the
+            // probes.
+            if ((summary.hasRemoteError()
+                            || ciProblemQueues.contains(summary.name().value()))
                     && (summary.hasWork() || registry.getQueues().size() == 1)) {
                 streamIds(queue.getRepository()).forEach(ids::add);
             } else if (hostProblemQueues.contains(summary.name().value())) {
@@ -58,7 +67,11 @@ record RepositoryRemotes(QueueRegistry registry, ClusterHealth health) implement
         try {
             OpenRepository repository = owner.get().openRepository();
             if (id.startsWith(GIT)) {
-                repository.getMirror().listRemoteRefs("HEAD");
+                probeGit(repository.getMirror(), repository.getConfig().isShadow());
+            } else if (id.startsWith(CI)) {
+                CiSetup.probeCi(
+                        repository.getCodeHost().orElseThrow().getCi(),
+                        repository.getConfig().ci().orElseThrow());
             } else {
                 repository.getCodeHost().orElseThrow().requireAvailability();
             }
@@ -69,13 +82,33 @@ record RepositoryRemotes(QueueRegistry registry, ClusterHealth health) implement
         }
     }
 
+    /** Throws unless {@code mirror} can read its remote, and outside shadow mode also push to it. A dry run changes nothing. */
+    static void probeGit(Mirror mirror, boolean isShadow) throws GitException {
+        mirror.listRemoteRefs("HEAD");
+        if (!isShadow) {
+            mirror.pushRefs(List.of("--dry-run", ":refs/mergeq/push-access-check"), PUSH_TIMEOUT)
+                    .requireSuccess();
+        }
+    }
+
+    private Set<String> listQueues(HealthProblem.Kind kind) {
+        return health.listProblems().stream()
+                .filter(problem -> problem.kind() == kind)
+                .map(problem -> Objects.requireNonNullElse(problem.queue(), QueueName.DEFAULT.value()))
+                .collect(Collectors.toSet());
+    }
+
     private Stream<ManagedRepository> streamRepositories() {
         return registry.getRepositories().stream()
                 .filter(repository -> !repository.getQueues().isEmpty());
     }
 
     private static Stream<String> streamIds(ManagedRepository repository) {
-        return (repository.getConfig().codeHost().isPresent() ? Stream.of(GIT, CODE_HOST) : Stream.of(GIT))
+        RepositoryConfig config = repository.getConfig();
+        return Streams.concat(
+                        Stream.of(GIT),
+                        config.codeHost().map(host -> CODE_HOST).stream(),
+                        config.ci().filter(CiSetup::canProbe).map(ci -> CI).stream())
                 .map(kind -> formatId(kind, repository));
     }
 

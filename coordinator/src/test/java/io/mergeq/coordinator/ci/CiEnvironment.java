@@ -8,6 +8,10 @@ final class CiEnvironment {
     final VirtualEventLoop loop = new VirtualEventLoop();
     final SplittableRandom random;
     boolean hasFaults;
+
+    /** False while a wrong setting is expected to release the slots of open runs. */
+    boolean checksBudget = true;
+
     long hostDownUntilMs;
     int requestCount;
     private boolean isCallerDelayed;

@@ -115,6 +115,11 @@ final class CiSimulation {
         startTerm();
     }
 
+    void reconnectWithTimeout(Duration timeout) {
+        settings = createSettings(OptionalLong.of(timeout.toMillis()), /* failsFast= */ false);
+        startTerm();
+    }
+
     private static CiSettings createSettings(OptionalLong timeoutMs, boolean failsFast) {
         return new CiSettings(timeoutMs, 40_000, failsFast, 10_000, 0, 4);
     }
@@ -166,6 +171,9 @@ final class CiSimulation {
 
     /** Every run that the CI can still execute holds a slot, unless a restore blocks all funding. */
     private void checkBudget() {
+        if (!environment.checksBudget) {
+            return;
+        }
         SlotLedger ledger = cluster.getView().getLedger();
         Set<String> openCommits = ci.listOpenCommits();
         assertThat(openCommits.size()).as("P3: the runs on the CI").isLessThanOrEqualTo(budget);

@@ -353,6 +353,28 @@ class CiSimulationTest {
         assertThat(simulation.branches.getBranchIds()).containsExactly(new BuildId(1_002));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"--ci-fail-fast", "--ci-timeout"})
+    void wrongOptionIsNamedAndNoLongerTrustedOnceAReleasedRunRefutesIt(String option) {
+        CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.UNCANCELLABLE, Duration.ZERO);
+        if (option.equals("--ci-timeout")) {
+            simulation.reconnectWithTimeout(Duration.ofSeconds(10));
+        } else {
+            simulation.ci.hasStages = true;
+            simulation.ci.delayAfterFailedStage = Duration.ofSeconds(30);
+            simulation.reconnectWithoutTimeout(/* failsFast= */ true);
+        }
+        simulation.environment.checksBudget = false;
+        simulation.submitChange(new ChangeId("first"), true);
+        simulation.runFor(Duration.ofMinutes(10));
+        assertThat(simulation.findProblem().orElse("")).startsWith(option).contains("frees no further slot");
+
+        simulation.environment.checksBudget = true;
+        submitChanges(simulation, 3);
+
+        simulation.checkVerdicts();
+    }
+
     private static void submitChanges(CiSimulation simulation, int defectCount) {
         for (int index = 0; index < 6; index++) {
             simulation.submitChange(new ChangeId("c" + index), index < defectCount);

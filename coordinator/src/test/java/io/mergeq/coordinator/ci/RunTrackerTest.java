@@ -30,7 +30,8 @@ class RunTrackerTest {
                     null,
                     new CiReporter.Account("ci"),
                     new BuildbotCanceller(URI.create("http://127.0.0.1"), Optional.empty())),
-            new CiSettings(OptionalLong.empty(), 60_000, false, 10_000, 0, 10));
+            new CiSettings(OptionalLong.empty(), 60_000, false, 10_000, 0, 10),
+            assumption -> true);
 
     @Test
     void lateStatusKeepsOnlyLaterRunsFromCountingAsLost() {

@@ -172,7 +172,9 @@ final class SimulatedBranches {
         });
         for (BuildId id : deletedIds) {
             CiBranch branch = branches.remove(id);
-            assertThat(branch == null || !ci.listOpenCommits().contains(branch.commit()))
+            assertThat(!environment.checksBudget
+                            || branch == null
+                            || !ci.listOpenCommits().contains(branch.commit()))
                     .as("P3: branch %s outlasts its run", id)
                     .isTrue();
         }

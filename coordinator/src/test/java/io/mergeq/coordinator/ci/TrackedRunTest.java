@@ -131,7 +131,7 @@ class TrackedRunTest {
                 new CiStart(0, 3),
                 recordedStates);
         CiSettings settings = new CiSettings(OptionalLong.of(TIMEOUT_MS), 60_000, failsFast, 10_000, 0, 10);
-        run = new TrackedRun(record, reporter, settings, canceller, () -> PASS_DURATION_MS, 0, 0);
+        run = new TrackedRun(record, reporter, settings, canceller, () -> PASS_DURATION_MS, assumption -> true, 0, 0);
         run.updateRecord(record, 0, 0);
     }
 

@@ -352,6 +352,14 @@ public sealed interface Command {
         }
     }
 
+    /** Charges {@code branch}, whose run continues after the release of its slot, as a cancelling run. It may exceed the budget. */
+    record ChargeCiBranch(CiBranch branch) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
     /** Records that the push with {@code pushNumber} has taken effect. Its runs then keep their slots even if the remote loses that push. */
     record ConfirmCiPush(long pushNumber) implements Command {
         @Override

@@ -104,6 +104,15 @@ final class CiRunManager {
         ledger.setCi(ledger.getCi().withAdoption(CiLedger.Adoption.DONE));
     }
 
+    void chargeReleasedBranch(CiBranch branch) throws CommandRejectedException {
+        if (ledger.listCiRuns().stream()
+                .map(run -> run.getRecord().ciBranch())
+                .anyMatch(charged -> charged != null && charged.commit().equals(branch.commit()))) {
+            throw new CommandRejectedException(INVALID_ARGUMENT, "commit " + branch.commit() + " already holds a slot");
+        }
+        chargeBranch(branch);
+    }
+
     void setOutage(boolean hasOutage) {
         if (hasOutage == ledger.getCi().hasOutage()) {
             return;

@@ -65,6 +65,11 @@ public final class CommandDispatcher implements CommandVisitor<CommandRejectedEx
     }
 
     @Override
+    public void visit(Command.ChargeCiBranch command) throws CommandRejectedException {
+        new CiRunManager(queue).chargeReleasedBranch(command.branch());
+    }
+
+    @Override
     public void visit(Command.AdoptCiBranches command) throws CommandRejectedException {
         new CiRunManager(queue).adoptBranches(command);
     }

@@ -195,6 +195,10 @@ class GiteaClientIT extends AbstractResponseFaultIT {
 
         Path copy = root.resolve("copy.git");
         repository.runGit("clone", "--bare", gitea.getPushUrl(AUTHOR), copy.toString());
+        assertThat(findRepositoryDifference(copy.toString()).orElse("")).endsWith("one is a copy of the other");
+        String alias = gitea.getPushUrl(AUTHOR).replace("127.0.0.1", "localhost");
+        assertThat(findRepositoryDifference(alias)).isEmpty();
+        assertThat(repository.runGit("ls-remote", alias, "refs/mergeq/comparison-*")).isEmpty();
         String commit = repository.createCommit("copied", repository.getInitialCommit(), Map.of("copied", "text"));
         repository.runGit("push", "--force", copy.toString(), "copied:main");
         assertThat(findRepositoryDifference(copy.toString()).orElse("")).startsWith("refs/heads/main is at " + commit);
@@ -202,7 +206,7 @@ class GiteaClientIT extends AbstractResponseFaultIT {
 
     private Optional<String> findRepositoryDifference(String url) throws IOException {
         RepositoryConfig config = RepositoryConfig.of(url).withCodeHost(createConfig(), LandingConfig.DEFAULT);
-        return RemoteQuery.queryRemote(url, new RepositoryComparison(config, createClient())::findDifference);
+        return RemoteQuery.queryRemote(url, new RepositoryComparison(config, createClient())::findDifferenceByPush);
     }
 
     @Test
