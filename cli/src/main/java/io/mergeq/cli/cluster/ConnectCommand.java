@@ -223,7 +223,11 @@ public final class ConnectCommand implements Callable<Integer> {
                 + Git.redactCredentials(repository.url());
         try {
             RepositoryComparison comparison = new RepositoryComparison(repository, host);
-            return RemoteQuery.queryRemote(repository.url(), checksOnly || repository.isShadow() ? comparison::findDifference : comparison::findDifferenceByPush)
+            return RemoteQuery.queryRemote(
+                            repository.url(),
+                            checksOnly || repository.isShadow()
+                                    ? comparison::findDifference
+                                    : comparison::findDifferenceByPush)
                     .map(difference -> new SetupRequirement.Result(
                             requirement,
                             SetupRequirement.State.MISSING,

@@ -45,8 +45,7 @@ final class AssumptionMonitor implements CiStep {
             }
             long startedCount = state.listUnreportedChecks().stream()
                     .map(current.checks()::get)
-                    .filter(check ->
-                            check.isOpen() || check == CheckState.PASSED || check == CheckState.FAILED)
+                    .filter(check -> check.isOpen() || check == CheckState.PASSED || check == CheckState.FAILED)
                     .count();
             return startedCount > 0 && addedAttemptCount <= startedCount;
         }

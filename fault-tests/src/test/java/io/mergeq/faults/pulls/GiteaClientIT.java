@@ -198,7 +198,8 @@ class GiteaClientIT extends AbstractResponseFaultIT {
         assertThat(findRepositoryDifference(copy.toString()).orElse("")).endsWith("one is a copy of the other");
         String alias = gitea.getPushUrl(AUTHOR).replace("127.0.0.1", "localhost");
         assertThat(findRepositoryDifference(alias)).isEmpty();
-        assertThat(repository.runGit("ls-remote", alias, "refs/mergeq/comparison-*")).isEmpty();
+        assertThat(repository.runGit("ls-remote", alias, "refs/mergeq/comparison-*"))
+                .isEmpty();
         String commit = repository.createCommit("copied", repository.getInitialCommit(), Map.of("copied", "text"));
         repository.runGit("push", "--force", copy.toString(), "copied:main");
         assertThat(findRepositoryDifference(copy.toString()).orElse("")).startsWith("refs/heads/main is at " + commit);
