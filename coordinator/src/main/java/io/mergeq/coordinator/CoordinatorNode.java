@@ -11,6 +11,7 @@ import io.mergeq.config.NotificationsFile;
 import io.mergeq.config.RepositoryCatalog;
 import io.mergeq.config.RevocationsMarker;
 import io.mergeq.coordinator.auth.LoggedRevocations;
+import io.mergeq.coordinator.ci.LostRunCheck;
 import io.mergeq.coordinator.control.Controller;
 import io.mergeq.coordinator.control.Proposal;
 import io.mergeq.coordinator.control.QueueReplica;
@@ -133,6 +134,8 @@ public final class CoordinatorNode implements AutoCloseable {
         QueueReplica replica = new QueueReplica(loop, plannerLoop, Clock.systemUTC(), store, settings.policy());
         replica.startReadReplica(readLoop);
         replica.startReplay();
+        Optional<LostRunCheck> lostRuns = catalog.map(LostRunCheck::new);
+        lostRuns.ifPresent(check -> replica.setEpochCheck(check::isCleared));
         ModeCheck modeCheck = new ModeCheck(config.repository().isPresent(), store);
         ManagedLog<Proposal> log = RaftLogFactory.startLog(
                 NodeOptions.createLogOptions(config, markers.hasStarted()),
@@ -197,8 +200,14 @@ public final class CoordinatorNode implements AutoCloseable {
         QueueDirectory queues = QueueDirectory.SIMULATED;
         WriteGate gate = WriteGate.OPEN;
         if (catalog.isPresent()) {
-            QueueSupervisor supervisor =
-                    startQueues(config, launcher.isPresent(), catalog.get(), controller, logs, targetCommands);
+            QueueSupervisor supervisor = startQueues(
+                    config,
+                    launcher.isPresent(),
+                    catalog.get(),
+                    lostRuns.orElseThrow(),
+                    controller,
+                    logs,
+                    targetCommands);
             targetEndpoint.setAnalyzers(
                     name -> supervisor.findServices(name).orElseThrow().getTargets());
             addCloseAction(TargetCommandOffloader.start(targetCommands, transport)::close);
@@ -227,6 +236,7 @@ public final class CoordinatorNode implements AutoCloseable {
             CoordinatorConfig config,
             boolean hasLauncher,
             RepositoryCatalog catalog,
+            LostRunCheck lostRuns,
             Controller controller,
             BuildLogReader logs,
             CommandScheduler targetCommands)
@@ -249,6 +259,7 @@ public final class CoordinatorNode implements AutoCloseable {
                         new ReplacementCheck(threads.createStepExecutor())),
                 catalog);
         addCloseAction(supervisor::close);
+        addCloseAction(lostRuns.start(controller.getQueueService(), health, threads)::close);
         return supervisor;
     }
 
