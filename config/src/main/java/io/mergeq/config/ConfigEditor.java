@@ -22,9 +22,13 @@ public record ConfigEditor(Path file) {
     /** No worker has this name, so it replaces the name or host name of a file without becoming a difference. */
     private static final Optional<String> PLACEHOLDER_NAME = Optional.of("");
 
-    /** Edits a coordinator's file. A {@code public_url} that names a removed coordinator moves to the first of {@code peers}. */
+    /** Edits a coordinator's file and its repositories'. A {@code public_url} that names a removed coordinator moves to the first of {@code peers}. */
     public void setPeers(List<Peer> peers) throws IOException {
-        updateCoordinator(config -> movePublicUrl(config, peers));
+        CoordinatorConfig former = CoordinatorConfig.load(file);
+        UnaryOperator<RepositoryConfig> move = repository -> movePublicUrl(repository, former, peers);
+        RepositoryCatalog.updateRepositories(file, move);
+        updateCoordinator(config ->
+                config.repository().map(move).map(config::withRepository).orElse(config));
         writeDifference(file, convertPeers(CoordinatorConfig.load(file).peers()), convertPeers(peers));
     }
 
@@ -77,16 +81,15 @@ public record ConfigEditor(Path file) {
         writeDifference(file, UsersFile.toYaml(UsersFile.load(file)), UsersFile.toYaml(users));
     }
 
-    private static CoordinatorConfig movePublicUrl(CoordinatorConfig config, List<Peer> peers) {
+    private static RepositoryConfig movePublicUrl(
+            RepositoryConfig repository, CoordinatorConfig config, List<Peer> peers) {
         List<URI> formerUrls = config.peers().stream().map(config::getHttpUrl).toList();
         List<URI> urls = peers.stream().map(config::getHttpUrl).toList();
-        return config.repository()
-                .flatMap(repository -> repository
-                        .codeHost()
-                        .filter(host -> formerUrls.contains(host.publicUrl()) && !urls.contains(host.publicUrl()))
-                        .map(host -> repository.withCodeHost(host.withPublicUrl(urls.get(0)), repository.landing())))
-                .map(config::withRepository)
-                .orElse(config);
+        return repository
+                .codeHost()
+                .filter(host -> formerUrls.contains(host.publicUrl()) && !urls.contains(host.publicUrl()))
+                .map(host -> repository.withCodeHost(host.withPublicUrl(urls.get(0)), repository.landing()))
+                .orElse(repository);
     }
 
     private static YamlDocument convertPeers(List<Peer> peers) {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +53,19 @@ public final class RepositoryCatalog {
         Path file = findFile(directory, config.url());
         YamlDocument document = new YamlDocument().putField("format", FORMAT);
         config.toYaml().getFields().forEach(document::putField);
-        document.writeFile(file);
+        document.writeFile(file, coordinatorFile.toAbsolutePath().resolveSibling(""));
         return file;
+    }
+
+    /** Applies {@code update} to every file beside {@code coordinatorFile}, and keeps their comments. */
+    static void updateRepositories(Path coordinatorFile, UnaryOperator<RepositoryConfig> update) throws IOException {
+        for (Path file : listFiles(coordinatorFile.resolveSibling(DIRECTORY_NAME))) {
+            RepositoryConfig config = loadFile(file);
+            RepositoryConfig updated = update.apply(config);
+            if (!updated.equals(config)) {
+                new ConfigEditor(file).writeDifference(file, config.toYaml(), updated.toYaml());
+            }
+        }
     }
 
     /** Deletes the file of the repository at {@code url} beside {@code coordinatorFile}, if it has one. */

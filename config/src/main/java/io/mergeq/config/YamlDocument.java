@@ -30,11 +30,20 @@ final class YamlDocument {
     }
 
     void writeFile(Path file) throws IOException {
+        writeFile(file, file.toAbsolutePath().resolveSibling(""));
+    }
+
+    /** {@code root} contains {@code file}, and is moved as a whole, so all paths below it are written as relative ones. */
+    void writeFile(Path file, Path root) throws IOException {
         Path directory = file.toAbsolutePath().resolveSibling("").normalize();
         DumperOptions options = createDumperOptions();
         // With an alias, an edit of one field would change another.
         options.setDereferenceAliases(true);
-        PrivateFiles.replaceFile(file, new Yaml(options).dumpAsMap(convertValue(this, directory)));
+        PrivateFiles.replaceFile(
+                file,
+                new Yaml(options)
+                        .dumpAsMap(convertValue(
+                                this, directory, root.toAbsolutePath().normalize())));
     }
 
     static DumperOptions createDumperOptions() {
@@ -45,19 +54,23 @@ final class YamlDocument {
     }
 
     static Object convertValue(Object value, Path directory) {
+        return convertValue(value, directory, directory);
+    }
+
+    private static Object convertValue(Object value, Path directory, Path root) {
         if (value instanceof YamlDocument document) {
             Map<String, Object> converted = new LinkedHashMap<>(document.fields);
-            converted.replaceAll((key, field) -> convertValue(field, directory));
+            converted.replaceAll((key, field) -> convertValue(field, directory, root));
             return converted;
         }
         if (value instanceof List<?> list) {
             return list.stream()
-                    .map(element -> convertValue(element, directory))
+                    .map(element -> convertValue(element, directory, root))
                     .toList();
         }
         if (value instanceof Path path) {
             Path absolute = path.toAbsolutePath().normalize();
-            return absolute.startsWith(directory) ? "./" + directory.relativize(absolute) : absolute.toString();
+            return absolute.startsWith(root) ? "./" + directory.relativize(absolute) : absolute.toString();
         }
         if (value instanceof Duration duration) {
             return Values.formatDuration(duration);

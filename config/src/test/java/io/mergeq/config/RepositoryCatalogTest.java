@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,35 @@ class RepositoryCatalogTest {
         assertThat(catalog.getConfig(URL).url()).isEqualTo(URL_WITH_PASSWORD);
         assertThat(catalog.findProblem()).get().asString().contains(file.toString(), "url");
         assertThatThrownBy(this::openCatalog).isInstanceOf(ConfigException.class);
+    }
+
+    @Test
+    void keyMovesWithTheCoordinatorsDirectory() throws IOException {
+        Path former = directory.resolve("former");
+        RepositoryCatalog.saveRepository(
+                former.resolve("coordinator.yaml"),
+                RepositoryConfig.of(URL)
+                        .withCodeHost(
+                                new CodeHostConfig(
+                                        CodeHostConfig.Type.GITEA,
+                                        URI.create("http://127.0.0.1:3000"),
+                                        "acme/tools",
+                                        "mergeq",
+                                        URI.create("http://127.0.0.1:7400"),
+                                        Token.generate(),
+                                        Duration.ofSeconds(10),
+                                        new CodeHostCredentials.AccessToken(Token.generate()),
+                                        Optional.empty(),
+                                        CodeHostConfig.Mode.LIVE),
+                                LandingConfig.DEFAULT.withSigningKey(former.resolve("key"))));
+
+        Path moved = Files.move(former, directory.resolve("moved"));
+
+        assertThat(new RepositoryCatalog(CLUSTER, Optional.of(moved.resolve("coordinator.yaml")))
+                        .getConfig(URL)
+                        .landing()
+                        .signingKey())
+                .hasValue(moved.resolve("key"));
     }
 
     private RepositoryCatalog openCatalog() {

@@ -41,6 +41,11 @@ final class AddQueueCommand implements Callable<Integer> {
             description = "The branch, or a pattern such as 'release/*'. Default: the repository's default branch.")
     private @Nullable String branch;
 
+    @Option(
+            names = "--code-host",
+            description = "Refuse unless the repository is connected, so that only pull requests can land.")
+    private boolean requiresCodeHost;
+
     @Mixin
     private QueueSettingsOptions settings = new QueueSettingsOptions();
 
@@ -53,7 +58,8 @@ final class AddQueueCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         QueueSettingsClient client = clientOptions.createClient().getQueues();
-        QueueDetail queue = client.addQueue(new AddQueueRequest(name, repository, branch, settings.toOptions()));
+        QueueDetail queue = client.addQueue(
+                new AddQueueRequest(name, repository, branch, settings.toOptions(), requiresCodeHost ? true : null));
         new QueueListPrinter(output, Clock.systemUTC()).printSettings(queue);
         if (queue.hasPattern()) {
             warnOfExcludedBranches(queue, client.listQueues().queues());

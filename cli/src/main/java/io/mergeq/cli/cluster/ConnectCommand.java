@@ -1,6 +1,7 @@
 package io.mergeq.cli.cluster;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Streams;
 import io.mergeq.api.AddQueueRequest;
 import io.mergeq.api.QueueDetail;
 import io.mergeq.api.QueueNames;
@@ -197,17 +198,30 @@ public final class ConnectCommand implements Callable<Integer> {
                     .filter(stored -> !stored.isShadow())
                     .isPresent();
             List<URI> webhookUrls = omitsWebhooks ? List.of() : listWebhookUrls(coordinator, codeHost.publicUrl());
+            List<SetupRequirement> requirements = Stream.concat(
+                            host
+                                    .listSetupRequirements(administratorToken, webhookUrls, repository.ci(), branches)
+                                    .stream(),
+                            repository.ci().stream().flatMap(ci -> CiSetup.listRequirements(host.getCi(), ci)))
+                    .toList();
             Supplier<List<SetupRequirement.Result>> evaluation = () -> SetupRequirement.evaluateAll(
-                    Stream.concat(
-                                    host
-                                            .listSetupRequirements(
-                                                    administratorToken, webhookUrls, repository.ci(), branches)
-                                            .stream(),
-                                    repository.ci().stream().flatMap(ci -> CiSetup.listRequirements(host.getCi(), ci)))
-                            .toList(),
-                    !checksOnly,
-                    change -> setup.addChange(codeHost, change, wasLive));
-            return checksOnly ? evaluation.get() : setup.runSetup(codeHost, evaluation);
+                    requirements, !checksOnly, change -> setup.addChange(codeHost, change, wasLive));
+            if (checksOnly) {
+                return evaluation.get();
+            }
+            boolean hadRecord = wasLive || setup.hasEntries(codeHost);
+            List<SetupRequirement.Result> results = setup.runSetup(codeHost, evaluation);
+            // Another directory has locked the branches, as before a restore into this one.
+            if (!hadRecord
+                    && Streams.zip(
+                                    requirements.stream(),
+                                    results.stream(),
+                                    (requirement, result) ->
+                                            !requirement.locksBranch() || result.state() == SetupRequirement.State.OK)
+                            .allMatch(Boolean::booleanValue)) {
+                setup.addChange(codeHost, SetupRecord.UNRECORDED_CHANGES, /* wasLive= */ false);
+            }
+            return results;
         } catch (CodeHostException e) {
             throw createAccessError(codeHost.repository() + " on " + codeHost.url(), e);
         }
@@ -328,7 +342,7 @@ public final class ConnectCommand implements Callable<Integer> {
             return "The connection is saved. Copy each coordinator's updated directory to its machine"
                     + (queues.filter(known -> !known.isEmpty()).isPresent()
                             ? "."
-                            : ", and then run: mergeq queue add " + queue.name() + " --repository "
+                            : ", and then run: mergeq queue add " + queue.name() + " --code-host --repository "
                                     + queue.repository());
         }
         if (hasNoQueue) {

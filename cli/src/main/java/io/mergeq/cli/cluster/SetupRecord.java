@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /** The file with the modifications that {@code mergeq connect} made on code hosts, oldest first. It exists even if that command failed. */
 record SetupRecord(ClusterDirectory directory) {
-    /** Represents the modifications of a connection from a release before 0.4, which recorded none. */
+    /** Represents the modifications of a connection that this directory has no record of. */
     static final SetupChange UNRECORDED_CHANGES = SetupChange.forRequest(
             "the branch protection, labels, webhooks and permissions are as before the connection", null, "", Map.of());
 
@@ -38,6 +38,10 @@ record SetupRecord(ClusterDirectory directory) {
         } catch (JsonProcessingException e) {
             throw new CommandException(ExitStatus.USAGE_ERROR, getFile() + " is invalid: " + e.getMessage(), e);
         }
+    }
+
+    boolean hasEntries(CodeHostConfig host) throws IOException {
+        return readEntries().stream().anyMatch(entry -> entry.repositoryUrl().equals(host.getRepositoryApiUrl()));
     }
 
     void writeEntries(List<Entry> entries) throws IOException {

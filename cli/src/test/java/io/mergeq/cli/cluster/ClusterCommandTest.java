@@ -273,6 +273,11 @@ class ClusterCommandTest {
                             CoordinatorConfig.load(file).getSelf().httpAddress().port(),
                             Token.generate().value()),
                     StandardOpenOption.APPEND);
+            RepositoryConfig own = CoordinatorConfig.load(file).repository().orElseThrow();
+            RepositoryCatalog.saveRepository(
+                    file,
+                    RepositoryConfig.of("/tools.git")
+                            .withCodeHost(own.codeHost().orElseThrow(), own.landing()));
         }
         List<String> removedNames = List.of("coordinator-1");
         CoordinatorEditor editor = new CoordinatorEditor(new ClusterDirectory(root));
@@ -280,13 +285,11 @@ class ClusterCommandTest {
         editor.addCoordinator(editor.defineCoordinator("d.invalid", Optional.empty(), removedNames), removedNames);
 
         assertThat(Stream.of(2, 3, 4))
-                .map(number -> CoordinatorConfig.load(root.resolve("coordinator-" + number + "/coordinator.yaml")))
-                .map(config -> config.repository()
-                        .orElseThrow()
-                        .codeHost()
-                        .orElseThrow()
-                        .publicUrl()
-                        .getHost())
+                .map(number -> root.resolve("coordinator-" + number + "/coordinator.yaml"))
+                .map(file -> new RepositoryCatalog(
+                        CoordinatorConfig.load(file).repository().orElseThrow(), Optional.of(file)))
+                .flatMap(catalog -> List.of(catalog.getConfig(""), catalog.getConfig("/tools.git")))
+                .map(config -> config.codeHost().orElseThrow().publicUrl().getHost())
                 .containsOnly(expectedHost);
     }
 

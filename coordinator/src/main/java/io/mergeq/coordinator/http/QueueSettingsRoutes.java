@@ -86,6 +86,12 @@ record QueueSettingsRoutes(
                     ErrorCode.PERMISSION_DENIED,
                     "user " + call.getUserName() + " is no administrator of the repository " + settings.repository());
         }
+        if (Boolean.TRUE.equals(request.requiresCodeHost())
+                && !directory.listCodeHosts().containsKey(settings.repository())) {
+            throw ApiException.forField(
+                    "repository",
+                    "is not connected to a code host on this coordinator; copy its file in repositories/ to every coordinator first");
+        }
         // If another request adds or removes the name meanwhile, this version makes the command stale.
         long version = ControlRoutes.readVersion(call, service, /* isSafeToDelay= */ true);
         Optional<QueueSettings> existing = service.readState(queue ->

@@ -96,6 +96,9 @@ class QueueSupervisorTest {
         assertThatThrownBy(() -> addQueue("a", tools.getUrl(), "absent")).hasMessageContaining("does not exist");
         assertThatThrownBy(() -> addQueue("a", tools.getUrl(), "a/*/*")).hasMessageContaining("at most one *");
         assertThatThrownBy(() -> addQueue("a", null, "main")).hasMessageContaining("already has the queue default");
+        assertThatThrownBy(
+                        () -> client.getQueues().addQueue(new AddQueueRequest("a", tools.getUrl(), "main", null, true)))
+                .hasMessageContaining("not connected to a code host");
 
         assertThat(listQueueNames()).containsExactly("default");
     }
