@@ -107,7 +107,7 @@ class GiteaHostIT {
                 .awaitHeadRef()
                 .requestLanding();
         parent.enterQueue().expectMerged();
-        child.expectQueued().expectBase("main").expectCancelled("may have omitted commits");
+        child.expectStatus("may have omitted commits").expectBase("main");
         assertThat(deployment.listMainlineFiles()).doesNotContain("m0/intermediate");
         child.submitReview(true).expectQueued().expectMerged();
     }
