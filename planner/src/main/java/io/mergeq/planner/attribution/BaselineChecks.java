@@ -186,8 +186,10 @@ final class BaselineChecks implements Monitor {
         recentCheckSet.addAll(recentChecks);
         Map<BuildId, AttributionCheck> previousChecks = coveringChecks;
         coveringChecks = new HashMap<>();
-        failures.streamFailures().forEach(failure -> {
-            PendingChange change = failure.build().getHead();
+        failures.streamFailures().forEach(reported -> {
+            PendingChange change = reported.build().getHead();
+            BuildFailure failure =
+                    assessor.getCheckReports().widenIfSkipped(reported, attribution.listPassedChecks(change));
             boolean lacksWorker = change.isFailureDeferred()
                     && lacksWorkerByJob.computeIfAbsent(
                             new ChangeJob(change, failure.getJob()),

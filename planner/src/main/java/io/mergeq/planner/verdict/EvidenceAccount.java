@@ -49,14 +49,21 @@ final class EvidenceAccount {
     private final QueueView queue;
     private final PassHistory passes;
     private final FlakeRule flakes;
+    private final CheckReports checkReports;
     private final boolean isForecast;
 
     /** With {@code isForecast}, the unfinished builds of other changes are expected to pass. */
     EvidenceAccount(
-            QueueView queue, PassHistory passes, FlakeRule flakes, CountedFailures failures, boolean isForecast) {
+            QueueView queue,
+            PassHistory passes,
+            FlakeRule flakes,
+            CheckReports checkReports,
+            CountedFailures failures,
+            boolean isForecast) {
         this.queue = queue;
         this.passes = passes;
         this.flakes = flakes;
+        this.checkReports = checkReports;
         this.failures = failures;
         this.isForecast = isForecast;
         this.trust = new WorkerTrust(queue, failures, isForecast);
@@ -76,8 +83,12 @@ final class EvidenceAccount {
     List<Baseline> listBaselines(Function<BuildFailure, List<AttributionCheck>> checks) {
         List<Baseline> baselines = new ArrayList<>();
         for (BuildFailure failure : failures.own) {
-            if (!queue.getAttribution().hasMainlineFaultOn(failure.getTargets())) {
-                baselines.addAll(Baseline.listBaselines(failure, checks.apply(failure)));
+            List<AttributionCheck> candidates = checks.apply(failure);
+            BuildFailure widened = checkReports.widenIfSkipped(failure, candidates);
+            if (!queue.getAttribution().hasMainlineFaultOn(widened.getTargets())
+                    && (widened.equals(failure)
+                            || !Baseline.listBaselines(widened, candidates).isEmpty())) {
+                baselines.addAll(Baseline.listBaselines(failure, candidates));
             }
         }
         if (baselines.stream().anyMatch(baseline -> baseline.isTimeout() && !baseline.isSplitTimeout())) {

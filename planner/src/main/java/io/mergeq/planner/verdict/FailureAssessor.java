@@ -23,6 +23,7 @@ public final class FailureAssessor {
     private final PassHistory passes;
     private final FlakeRates flakeRates = new FlakeRates();
     private final FlakeRule flakes;
+    private final CheckReports checkReports = new CheckReports();
 
     public FailureAssessor(QueueView queue) {
         this(queue, List.of());
@@ -39,6 +40,7 @@ public final class FailureAssessor {
     public void observeTransition(Transition transition) {
         for (QueueEvent event : transition.events()) {
             passes.observeEvent(event);
+            checkReports.observeEvent(event);
             if (event instanceof QueueEvent.ChangeResolved resolved) {
                 flakeRates.learnOutcome(resolved.outcome());
             }
@@ -47,6 +49,10 @@ public final class FailureAssessor {
 
     public FlakeRule getFlakeRule() {
         return flakes;
+    }
+
+    public CheckReports getCheckReports() {
+        return checkReports;
     }
 
     public PassHistory getPasses() {
@@ -60,7 +66,9 @@ public final class FailureAssessor {
 
     public FailureConfirmation getConfirmation(PendingChange change) {
         LegacyFailureView legacy = queue.findLegacyFailureView();
-        return legacy != null ? legacy.getConfirmation(change) : new FailureReview(queue, passes, flakes, change);
+        return legacy != null
+                ? legacy.getConfirmation(change)
+                : new FailureReview(queue, passes, flakes, checkReports, change);
     }
 
     /** Returns a forecast of the evidence against {@code change}. It is valid until the next command. */
@@ -76,7 +84,7 @@ public final class FailureAssessor {
     public FailureForecast createForecast(
             PendingChange change, @Nullable FailedTest expectedTest, Predicate<PendingChange> isLikelyToLand) {
         return new FailureForecast(
-                queue, passes, flakes, new ChangeFailures(queue, change, isLikelyToLand), expectedTest);
+                queue, passes, flakes, checkReports, new ChangeFailures(queue, change, isLikelyToLand), expectedTest);
     }
 
     /** Returns the latest failure of {@code change} if flakes may explain all of them, and otherwise null. */
@@ -93,8 +101,9 @@ public final class FailureAssessor {
         Collection<AttributionCheck> checks = queue.getAttribution().listPassedChecks(change);
         return Failures.listFailures(change).stream()
                 .filter(failure -> !failure.isRefuted())
-                .flatMap(failure ->
-                        Baseline.listBaselines(failure, checks).stream().limit(1))
+                .flatMap(
+                        failure -> Baseline.listBaselines(checkReports.widenIfSkipped(failure, checks), checks).stream()
+                                .limit(1))
                 .flatMap(baseline -> baseline.listCheckIds().stream())
                 .distinct()
                 .limit(AttributionCommand.RetainChecks.MAX_CHECK_COUNT)

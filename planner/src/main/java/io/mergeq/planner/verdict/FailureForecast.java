@@ -17,6 +17,7 @@ public final class FailureForecast {
     private final QueueView queue;
     private final PassHistory passes;
     private final FlakeRule flakes;
+    private final CheckReports checkReports;
     private final ChangeFailures candidates;
 
     /** The test that the change is expected to fail, and that only a failure of the same test repeats. */
@@ -26,11 +27,13 @@ public final class FailureForecast {
             QueueView queue,
             PassHistory passes,
             FlakeRule flakes,
+            CheckReports checkReports,
             ChangeFailures candidates,
             @Nullable FailedTest expectedTest) {
         this.queue = queue;
         this.passes = passes;
         this.flakes = flakes;
+        this.checkReports = checkReports;
         this.candidates = candidates;
         this.expectedTest = expectedTest;
     }
@@ -54,7 +57,8 @@ public final class FailureForecast {
         } else if (expectsRepetition) {
             return 0;
         }
-        EvidenceAccount account = new EvidenceAccount(queue, passes, flakes, failures, /* isForecast= */ true);
+        EvidenceAccount account =
+                new EvidenceAccount(queue, passes, flakes, checkReports, failures, /* isForecast= */ true);
         List<Baseline> baselines = account.listBaselines(/* includesRunning= */ true);
         if (baselines.isEmpty() && failures.own.stream().anyMatch(account::wasFarmWorking)) {
             baselines = account.listBaselines(failure -> List.of(createNextCheck(failure)));

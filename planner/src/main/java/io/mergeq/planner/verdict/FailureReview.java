@@ -36,12 +36,13 @@ final class FailureReview implements FailureConfirmation {
     private final List<Baseline> passedBaselines;
     private final EvidenceAccount.@Nullable Evidence evidence;
 
-    FailureReview(QueueView queue, PassHistory passes, FlakeRule flakes, PendingChange change) {
+    FailureReview(
+            QueueView queue, PassHistory passes, FlakeRule flakes, CheckReports checkReports, PendingChange change) {
         this.queue = queue;
         this.change = change;
         this.losses = LostBuilds.listDecidingLosses(change, queue);
         CountedFailures failures = CountedFailures.selectActual(new ChangeFailures(queue, change), losses);
-        this.account = new EvidenceAccount(queue, passes, flakes, failures, /* isForecast= */ false);
+        this.account = new EvidenceAccount(queue, passes, flakes, checkReports, failures, /* isForecast= */ false);
         this.passedBaselines = account.listBaselines(/* includesRunning= */ false);
         this.evidence = losses.isEmpty()
                 ? account.findEvidence(passedBaselines)

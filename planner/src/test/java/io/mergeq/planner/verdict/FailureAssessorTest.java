@@ -108,6 +108,36 @@ class FailureAssessorTest {
         assertThat(assessor.getConfirmation(getChange("wide")).isConfirmed()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checkThatDoesNotReportTheFailedTargetNeedsOneOfAllTargets(boolean isReported) {
+        lengthenQueue("unrelated");
+        submitChange("wide", "member", "suite");
+        ChangeId id = new ChangeId("wide");
+        Command funding = new Command.FundBuild(id, BuildKind.SPECULATIVE, List.of());
+        FailedTest test = new FailedTest("member", "first", "");
+        failTest(applyFunding(funding), test);
+        BuildId check =
+                applyFunding(new AttributionCommand.FundCheck(Purpose.BASELINE, List.of("member"), id, SESSION));
+        applyCommand(new Command.FinishBuild(
+                check,
+                SESSION,
+                BuildReport.of(BuildResult.PASSED)
+                        .withTestResults(
+                                new TestResults(List.of(), isReported ? List.of("member") : List.of(), true, true))));
+        for (int index = 0; index < 3; index++) {
+            failTest(applyFunding(funding), test);
+        }
+
+        assertThat(assessor.getConfirmation(getChange("wide")).isConfirmed()).isEqualTo(isReported);
+
+        finishBuilds(
+                BuildResult.PASSED,
+                applyFunding(new AttributionCommand.FundCheck(Purpose.BASELINE, List.of("suite"), id, SESSION)));
+
+        assertThat(assessor.getConfirmation(getChange("wide")).isConfirmed()).isTrue();
+    }
+
     @Test
     void testWhoseNameVariesNeedsNoMoreFailuresThanAKnownFlakyOne() {
         applyCommand(new Command.CancelChange(new ChangeId("dependency"), "author", true));

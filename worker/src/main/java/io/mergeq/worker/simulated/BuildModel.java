@@ -64,7 +64,8 @@ public final class BuildModel {
                                 member.hasFlake() && !request.reusedTargets().contains(member.getFlakeTarget()))
                         .toList();
         List<SimulatedBuild.TimedFailure> failures = List.of();
-        if (farm != null && farm.testReports() && environment.maxFailedTargets() > 0 && !isCheck) {
+        boolean hasReports = farm != null && farm.testReports() && environment.maxFailedTargets() > 0;
+        if (hasReports && !isCheck) {
             SimulatedTests tests = new SimulatedTests(request.targets(), toDuration(durationS));
             for (Detection detection : detections) {
                 if (detection.owner() == null) {
@@ -90,6 +91,8 @@ public final class BuildModel {
         } else if (!flakyMembers.isEmpty()) {
             report = createFailure(Stream.of(flakyMembers.get(0).getFlakeTarget()), environment);
             durationS *= flakyMembers.get(0).getFlakeFraction();
+        } else if (hasReports) {
+            report = new SimulatedTests(request.targets(), toDuration(durationS)).createReport();
         }
         if (report.result() == BuildResult.FAILED && !isCheck && farm != null && farm.hints() != null) {
             HintModel hints = new HintModel(
