@@ -27,6 +27,7 @@ class JestTest(NamedTuple):
     status: str
     message: str
     duration_ms: float
+    invocation_count: int = 1
 
 
 def list_options(script: str) -> list[str]:
@@ -57,6 +58,8 @@ def write_report(tests: list[JestTest], directory: Path) -> Path:
             ElementTree.SubElement(case, "failure").text = COLOR_OR_CONTROL_CHARACTER.sub("", test.message)
         elif test.status != "passed":
             ElementTree.SubElement(case, "skipped")
+        elif test.invocation_count > 1:
+            ElementTree.SubElement(case, "flakyFailure")
     report = directory / "jest-results.xml"
     report.write_bytes(ElementTree.tostring(suite, encoding="utf-8"))
     return report

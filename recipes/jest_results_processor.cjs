@@ -11,6 +11,7 @@ function listTests(file) {
     status: test.status,
     message: (test.failureMessages ?? []).join('\n'),
     duration_ms: test.duration ?? 0,
+    invocation_count: test.invocations ?? 1,
   }));
   const hasFileError = file.testExecError || (file.numFailingTests > 0 && !tests.some(test => test.status === 'failed'));
   const message = String(file.failureMessage ?? '');

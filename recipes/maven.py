@@ -377,7 +377,7 @@ def build_targets(names: list[str] | None, arguments: list[str]) -> int:
         return list_error_locations(line) if "[ERROR]" in line else []
 
     with tempfile.TemporaryDirectory() as directory:
-        results = MavenResults(Path(directory), aggregators if selection else set())
+        results = MavenResults(Path(directory), set(read_modules()), aggregators if selection else set())
         untested_names = list_untested_modules(names) if names is not None and skips_tests else set()
         extension_options = results.prepare_extension(get_maven_command(), arguments, untested_names, find_cache_version())
         command = [*get_maven_command(), "--fail-at-end", *extension_options, *selection, *arguments, "verify"]

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import glob
 import os
 import re
 import subprocess
@@ -12,6 +13,7 @@ from junit_reports import (
     collect_failed_tests,
     has_only_quarantined_failures,
     needs_reports,
+    read_quarantines,
     report_target,
 )
 from recipe import COLOR_CODE, LineFollower
@@ -45,12 +47,24 @@ def compile_extension(maven_command: list[str], arguments: list[str], class_dire
         raise ValueError("MavenResultListener.java does not compile")
 
 
+def has_ambiguous_quarantine(reports: list[Path], module_names: set[str]) -> bool:
+    """Returns whether a failed test is quarantined without a target, although several of `module_names` have its class."""
+    for test in sorted(name for name in collect_failed_tests(reports) if not read_quarantines()[name]):
+        path = glob.escape(re.split(r"[#$]", test)[0].replace(".", "/"))
+        owners = sorted(name for name in module_names if glob.glob(f"{glob.escape(name)}/src/*/*/{path}.*"))
+        if len(owners) > 1:
+            print(f"The quarantine of {test} does not apply, because {', '.join(owners)} each have that class. Repeat it with --target.", flush=True)
+            return True
+    return False
+
+
 class MavenResults:
     """The results of one run of Maven, by the modules' directories."""
 
-    def __init__(self, directory: Path, aggregators: set[str]) -> None:
+    def __init__(self, directory: Path, module_names: set[str], aggregators: set[str]) -> None:
         """`directory` is empty. The run lacks some modules of `aggregators`."""
         self.directory = directory
+        self.module_names = module_names
         self.aggregators = aggregators
         # These may fail only because the run is partial, so their failure is not reported.
         self.incomplete_names = set(aggregators)
@@ -96,7 +110,7 @@ class MavenResults:
                 self.add_reports(name, fields[0], list(map(Path, fields[1:])))
             elif event_type == "failed-tests":
                 reports = self.failsafe_reports if fields[0] == FAILSAFE_VERIFY_GOAL else self.surefire_reports
-                if has_only_quarantined_failures(name, reports[name]):
+                if has_only_quarantined_failures(name, reports[name]) and not has_ambiguous_quarantine(reports[name], self.module_names):
                     self.excused_names.add(name)
                 else:
                     self.add_failure(name, is_new_cause=True)

@@ -14,7 +14,7 @@ of a funded build must not change.
 builds once.
 
 **Limits.** A quarantine still covers all targets if it is from release 0.6 and was not renewed, if the cluster is at rules version 5, or if the test has no recorded
-failure and no `--target`. So does any quarantine on a worker of release 0.6.
+failure and no `--target`. So does any quarantine on a worker of release 0.6. The Maven recipe does not apply such a quarantine to a class that several modules have in `src`.
 
 **Test.** `TestQuarantineTest.otherTargetsApplyOnlyToLaterBuilds`, `TestRoutesTest.quarantineCoversTheTargetsInWhichTheTestHasFailed`, `RecipeResultsIT`,
 `RecipeDifferentialIT`.

@@ -65,6 +65,8 @@ class BazelRun:
         self.test_statuses: dict[str, str] = {}
         # The last attempt, by test and then by shard and run.
         self.attempts: dict[str, dict[str, Attempt]] = defaultdict(dict)
+        # The reports of the failed attempts that Bazel has repeated, by test.
+        self.repeated_reports: dict[str, list[Path]] = defaultdict(list)
 
     def run_command(self, arguments: list[str], patterns: list[str], on_failure: Callable[[str], None] = lambda label: None) -> ToolResult:
         """Calls `on_failure` as soon as a target has failed, and possibly again."""
@@ -110,7 +112,10 @@ class BazelRun:
             self.tests_by_label[label] = list_child_labels(event, "testSummary")
             return {label} if self.list_failed_tests(label) else set()
         elif "testResult" in event:
-            self.attempts[label][f"{subject.get('shard')} {subject.get('run')}"] = self.read_attempt(event["testResult"])
+            key = f"{subject.get('shard')} {subject.get('run')}"
+            if key in self.attempts[label]:
+                self.repeated_reports[label] += self.attempts[label][key].reports
+            self.attempts[label][key] = self.read_attempt(event["testResult"])
         elif "testSummary" in event:
             self.test_statuses[label] = event["testSummary"].get("overallStatus", "")
             if self.test_statuses[label] in FAILED_STATUSES:
@@ -134,6 +139,9 @@ class BazelRun:
 
     def list_reports(self, label: str) -> list[Path]:
         return [report for attempt in self.list_attempts(label) for report in attempt.reports]
+
+    def list_repeated_reports(self, label: str) -> list[Path]:
+        return [report for test in sorted(self.tests_by_label.get(label, ())) for report in self.repeated_reports[test]]
 
     def list_passed_labels(self) -> set[str]:
         """Returns the targets that were built, and whose tests have passed."""

@@ -104,7 +104,7 @@ def run_patterns(patterns_by_label: dict[str, str] | None, arguments: list[str],
         print(f"Building {ALL_RULES}, because Bazel's events do not show a result for {min(unaccounted_labels)}.", flush=True)
         return run_patterns(None, arguments, directory)
     for label in sorted(passed_labels):
-        report_target(label, run.list_reports(label), has_passed=True)
+        report_target(label, run.list_repeated_reports(label) + run.list_reports(label), has_passed=True)
     report_error_locations([] if has_passed else locations)
     return 0 if has_passed else status
 

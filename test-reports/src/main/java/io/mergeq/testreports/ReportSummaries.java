@@ -29,6 +29,17 @@ public final class ReportSummaries {
                 .toList();
     }
 
+    /** Returns the failures that a passed build has tolerated: its failed tests, and then those that passed only in their runner's rerun. */
+    public static List<FailedTest> listToleratedFailures(List<TargetReport> reports) {
+        return Stream.concat(
+                        listFailedTests(reports).stream(),
+                        reports.stream()
+                                .flatMap(report -> report.tests().stream()
+                                        .filter(test -> test.outcome() == TestOutcome.FLAKY)
+                                        .map(test -> new FailedTest(report.target(), test.name(), test.message()))))
+                .toList();
+    }
+
     /** A failed test of a passed target, such as a quarantined one, is no cause of a failure. */
     public static List<TargetReport> removePassedTargets(List<TargetReport> reports) {
         return reports.stream()

@@ -101,6 +101,9 @@ class RecipeResultsIT {
         assertThat(readOutput()).doesNotContain("Running CartTest");
 
         quarantinedTests = List.of("CartTest#flaky", "CartIT#flaky");
+        quarantinedTargets = modules.stream()
+                .flatMap(module -> quarantinedTests.stream().map(test -> module + "\t" + test))
+                .toList();
         assertThat(runRecipe("maven.py build", 0, "lib", "integration"))
                 .containsExactly("PASSED integration [CartIT#flaky]", "PASSED lib [CartTest#flaky]");
         assertThat(runRecipe(SKIPPING_BUILD, 1, "defect", "crash", "invalid", "app"))
@@ -133,9 +136,10 @@ class RecipeResultsIT {
             writeMavenModule(module, "CartTest", "");
             writeFile(module + "/pom.xml", formatPom("api", "<version>" + module + "</version>"));
         }
-        assertThat(runRecipe(SKIPPING_BUILD, 1, "first")).containsExactly("FAILED first [CartTest#flaky]");
-
         quarantinedTests = List.of("CartTest#flaky");
+        assertThat(runRecipe(SKIPPING_BUILD, 1, "first")).containsExactly("FAILED first [CartTest#flaky]");
+        assertThat(readOutput()).contains("first, second each have that class");
+
         quarantinedTargets = List.of("first\tCartTest#flaky");
         assertThat(runRecipe("maven.py build", 1, "*"))
                 .containsExactly("FAILED second [CartTest#flaky]", "PASSED . []", "PASSED first [CartTest#flaky]");
@@ -223,10 +227,12 @@ class RecipeResultsIT {
                 script_test(name = 'late_crash', script = format_skippable('exit 1').replace('exit 1', 'kill -SEGV $$'))
                 script_test(name = 'stopped', script = format_skippable(format_failures('real')))
                 script_test(name = 'panic', script = format_skippable('exit 2'))
+                script_test(name = 'retried', flaky = True, local = True,
+                    script = 'mkdir MARKER || exit 0; ' + format_failures('first'))
                 script_test(name = 'unreported', script = 'echo "panic: runtime error"; exit 2')
                 filegroup(name = 'library')
                 filegroup(name = 'invalid', srcs = ['missing.c'])
-                """);
+                """.replace("MARKER", output + "/has-failed"));
         // The tools of conda-forge's Bazel run only in their default installation.
         assertThat(runShell("bazel --batch --output_base='" + output + "/base' info install_base 2>/dev/null"))
                 .isZero();
@@ -235,8 +241,8 @@ class RecipeResultsIT {
                 "exec '%s' --install_base='%s' --output_base='%s/base' --max_idle_secs=120 \"$@\""
                         .formatted(bazel, readOutput().strip(), output));
         try {
-            assertThat(runRecipe("bazel/build.sh", 3, "//:flaky", "//:library", "//:passing"))
-                    .containsExactly("FAILED //:flaky [Cart#flaky]", "PASSED //:library []", "PASSED //:passing []");
+            assertThat(runRecipe("bazel/build.sh", 3, "//:flaky", "//:library", "//:passing", "//:retried"))
+                    .containsExactly("FAILED //:flaky [Cart#flaky]", "PASSED //:library []", "PASSED //:passing []", "PASSED //:retried [Cart#first]");
 
             quarantinedTests = List.of("Cart#flaky");
             assertThat(runRecipe("bazel/build.sh", 0, "//:flaky")).containsExactly("PASSED //:flaky [Cart#flaky]");

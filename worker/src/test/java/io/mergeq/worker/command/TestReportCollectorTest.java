@@ -197,6 +197,15 @@ class TestReportCollectorTest {
     }
 
     @Test
+    void passedBuildListsATestThatPassedOnlyInARerun() throws IOException {
+        BuildReport report = startBuild("""
+                write_failure a.xml; sed -i s/failure/flakyFailure/g a.xml; report passed "$first" a.xml
+                """).awaitReport();
+
+        assertThat(report.testResults().failedTests()).map(FailedTest::name).containsExactly(FAILURE.name());
+    }
+
+    @Test
     void retainsFewTestsWhileTheCommandRuns() throws Exception {
         ExecutorFixture.StartedBuild build = startBuild("""
                 { echo '<testsuite>'; seq -f '<testcase name="t%g"><failure/></testcase>' 5000; echo '</testsuite>'; } >a.xml
