@@ -21,7 +21,7 @@ import io.mergeq.api.mapping.FreezeMapper;
 import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.auth.RepositoryRights.Level;
-import io.mergeq.coordinator.reporting.TestReporter;
+import io.mergeq.coordinator.reporting.QueueReporters;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.coordinator.storage.Page;
@@ -44,7 +44,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Applies administrators' controls, and lists their uses. */
-record ControlRoutes(QueueService service, QueueAccess access, QueueRoutes queueRoutes) {
+record ControlRoutes(
+        QueueService service, QueueAccess access, QueueRoutes queueRoutes, QueueCache<QueueReporters> reporters) {
     private static final int DEFAULT_PAGE_SIZE = 100;
     private static final int MAX_SCANNED_PAGE_COUNT = 20;
 
@@ -105,8 +106,9 @@ record ControlRoutes(QueueService service, QueueAccess access, QueueRoutes queue
             QuarantineRequest request = call.readBody(QuarantineRequest.class);
             List<String> targets =
                     request.targets() == null || request.targets().isEmpty()
-                            ? new TestReporter(service.forQueue(access.openBranchQueue(call, Level.ADMINISTER)
-                                            .getName()))
+                            ? reporters
+                                    .getValue(access.openBranchQueue(call, Level.ADMINISTER))
+                                    .tests()
                                     .selectQuarantineTargets(request.test())
                             : request.targets();
             return new Control.QuarantineTest(

@@ -200,7 +200,7 @@ public final class HttpServer implements AutoCloseable {
                         new QueueDescriber(
                                 config.repository().map(own -> PushAccessCheck.removeCredentials(own.url())), health))
                 .registerRoutes(router);
-        new ControlRoutes(service, access, queueRoutes).registerRoutes(router);
+        new ControlRoutes(service, access, queueRoutes, reporters).registerRoutes(router);
         new EventRoutes(service, access, watcher).registerRoutes(router);
         eventStreams.registerRoutes(router);
         new CoordinatorRoutes(peers).registerRoutes(router);

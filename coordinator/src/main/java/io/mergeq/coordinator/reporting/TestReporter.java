@@ -28,11 +28,6 @@ public final class TestReporter {
     /** What the replicated state says about the targets of one test. */
     private record KnownTargets(boolean isSupported, List<String> quarantined, List<String> failing) {}
 
-    /** Creates a reporter that shares no cache of outcomes. */
-    public TestReporter(QueueService service) {
-        this(service, new RecentOutcomes(service::getHistory));
-    }
-
     TestReporter(QueueService service, RecentOutcomes outcomes) {
         this.service = service;
         this.outcomes = outcomes;

@@ -192,8 +192,8 @@ final class TestReportCollector {
 
     private BuildReport summarizeReports(BuildReport report, List<TargetReport> reports) {
         if (report.result() == BuildResult.PASSED) {
-            return report.withTestResults(
-                    new TestResults(ReportSummaries.listToleratedFailures(reports), listPassedTargets(reports), true, true));
+            return report.withTestResults(new TestResults(
+                    ReportSummaries.listToleratedFailures(reports), listPassedTargets(reports), true, true));
         }
         List<TargetReport> otherReports = ReportSummaries.removePassedTargets(reports);
         List<FailedTest> failedTests = ReportSummaries.listFailedTests(otherReports);

@@ -242,7 +242,11 @@ class RecipeResultsIT {
                         .formatted(bazel, readOutput().strip(), output));
         try {
             assertThat(runRecipe("bazel/build.sh", 3, "//:flaky", "//:library", "//:passing", "//:retried"))
-                    .containsExactly("FAILED //:flaky [Cart#flaky]", "PASSED //:library []", "PASSED //:passing []", "PASSED //:retried [Cart#first]");
+                    .containsExactly(
+                            "FAILED //:flaky [Cart#flaky]",
+                            "PASSED //:library []",
+                            "PASSED //:passing []",
+                            "PASSED //:retried [Cart#first]");
 
             quarantinedTests = List.of("Cart#flaky");
             assertThat(runRecipe("bazel/build.sh", 0, "//:flaky")).containsExactly("PASSED //:flaky [Cart#flaky]");
