@@ -34,6 +34,8 @@ export function createQueueAlerts(queue) {
         describePause(pause),
         pause.allow_urgent && [" ", createUrgentListLink(queue.queue, "Show the urgent changes")],
       ),
+    queue.manual_pause && createBanner("warning", describePause(queue.manual_pause)),
+    queue.max_slots === 0 && createBanner("warning", "This queue's max_slots is 0, so none of its builds can start."),
     queue.unconfirmed_count > 0 &&
       createBanner(
         "warning",

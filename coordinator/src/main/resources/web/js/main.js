@@ -5,19 +5,19 @@ import { createCoordinatorLinks, refreshCoordinators } from "./coordinators.js";
 import { closeDialog, showNotification } from "./dialogs.js";
 import { updateChildren } from "./dom.js";
 import { formatChangePath, formatSentence } from "./format.js";
-import { DEFAULT_QUEUE, formatRoute, getSelectedQueue } from "./routes.js";
+import { CHANGE_PREFIX, DEFAULT_QUEUE, formatRoute, getSelectedQueue } from "./routes.js";
 import { restoreScrollPosition, suspendScrollRecording } from "./scrolling.js";
 import { getSessionToken, setSessionToken } from "./session.js";
 import { createChangeView } from "./views/change.js";
 import { createClusterView } from "./views/cluster.js";
 import { createQueueView } from "./views/queue.js";
-import { createQueueListView, renderQueueSelector } from "./views/queues.js";
+import { createQueueListView, hasPattern, renderQueueSelector } from "./views/queues.js";
 import { createSignInForm, redeemSignInCode, takeSavedRoute } from "./views/sign-in.js";
 import { createStatisticsView } from "./views/statistics.js";
 
 const POLL_INTERVAL_MS = 2000;
 const MIN_POLL_DELAY_MS = 500;
-const CHANGE_PREFIX = "#/changes/";
+const BRANCH_PATHS = ["#/", "#/statistics"];
 
 const main = document.querySelector("main");
 const navigation = document.querySelector("nav");
@@ -62,6 +62,25 @@ async function renderQueueNavigation(shownView) {
   if (!queueSelector.hidden && getSelectedQueue() === DEFAULT_QUEUE && !names.includes(DEFAULT_QUEUE)) {
     location.replace(getRoutePath() === "#/" ? "#/queues" : formatRoute(getRoutePath(), names[0]));
   }
+  // A pattern has only controls.
+  const isPattern =
+    !location.hash.startsWith(CHANGE_PREFIX) && queues.some((queue) => queue.name === getSelectedQueue() && hasPattern(queue));
+  for (const link of navigation.querySelectorAll("a")) {
+    if (BRANCH_PATHS.includes(link.hash.split("?")[0])) {
+      link.hidden = isPattern;
+    }
+  }
+  if (isPattern && BRANCH_PATHS.includes(getRoutePath())) {
+    location.replace(formatRoute("#/cluster", getSelectedQueue()));
+  }
+}
+
+function renderLinks() {
+  for (const link of navigation.querySelectorAll("a")) {
+    const path = link.hash.split("?")[0];
+    link.setAttribute("href", formatRoute(path, getSelectedQueue()));
+    link.setAttribute("aria-current", path === getRoutePath() && "page");
+  }
 }
 
 function showView() {
@@ -69,11 +88,7 @@ function showView() {
   view = createView();
   document.title = `${view.title} · mergeq`;
   document.querySelector("#user").textContent = user.name;
-  for (const link of navigation.querySelectorAll("a")) {
-    const path = link.hash.split("?")[0];
-    link.setAttribute("href", formatRoute(path, getSelectedQueue()));
-    link.setAttribute("aria-current", path === getRoutePath() && "page");
-  }
+  renderLinks();
   renderQueueNavigation(view);
   navigation.hidden = false;
   main.ariaBusy = true;
@@ -106,6 +121,11 @@ async function fetchOutage(error) {
 }
 
 function renderFailure(error, coordinators) {
+  if (["not_found", "permission_denied"].includes(error.code)) {
+    updateChildren(connectionAlert, formatSentence(error.message));
+    connectionAlert.hidden = false;
+    return;
+  }
   const names = coordinators?.filter(({ status }) => !status).map(({ name }) => name) ?? [];
   const cause = names.length > 0 ? `no response from ${names.join(", ")}` : error.message;
   const message = formatSentence(coordinators ? `the cluster is unavailable: ${cause}` : cause);
@@ -138,6 +158,7 @@ async function refreshPage() {
     const data = await view.fetchData();
     if (isCurrent()) {
       view.renderData(data);
+      renderLinks();
       connectionAlert.hidden = true;
       refreshCoordinators();
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param parent the queue whose pattern matched {@code branch}
  * @param slotCount the slots that its builds hold
  * @param oldestAcceptedAtMs absent without pending changes
+ * @param frozen true if the condition {@code paused} is caused by a freeze window; otherwise absent
  * @param conditions why it may not be landing changes; {@link QueueSummary} has the details
  */
 public record QueueDetail(
@@ -25,6 +26,7 @@ public record QueueDetail(
         long cancelledCount,
         int slotCount,
         @Nullable Long oldestAcceptedAtMs,
+        @Nullable Boolean frozen,
         List<Condition> conditions) {
     /** A state that stops or slows a queue. */
     public enum Condition {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param usableSlotCount the slots of the workers that are not drained, suspected or quarantined
  * @param usesTeamCi true if a required job runs on the team's CI, and so needs no worker; otherwise absent
  * @param landingPause absent unless landing is paused
+ * @param manualPause the strictest manual pause, if {@code landingPause} is a freeze
+ * @param maxSlots absent unless the queue has its own limit
  * @param freezeWindows absent if the queue has none
  * @param mainline absent without a repository, unless the mainline is broken
  * @param outage absent unless the builds of unrelated changes fail
@@ -45,6 +47,8 @@ public record QueueSummary(
         long usableSlotCount,
         @Nullable Boolean usesTeamCi,
         @Nullable Pause landingPause,
+        @Nullable Pause manualPause,
+        @Nullable Integer maxSlots,
         @Nullable List<FreezeWindowDetail> freezeWindows,
         @Nullable MainlineStatus mainline,
         @Nullable FaultStatus outage,

@@ -67,13 +67,21 @@ export function createDependencyCard(explanation) {
     createTable(explanation.blocking_chain, ({ change }) => change.id, "", {
       "Blocked by": ({ change }) => createChangeLink(change.id),
       Author: ({ change }) => change.author,
-      "Shared targets": (blocker) => createInlineList(blocker.shared_targets, createTargetLink),
+      "Shared targets": (blocker) => createInlineList(blocker.shared_targets, (target) => createTargetLink(target)),
       Build: ({ change }) => createBadge(getNodeState(change)),
       "Chance to land": ({ change }) => formatProbability(change.land_probability),
       "Verdict in": ({ change }) =>
         change.resolve_at_ms ? formatDuration(change.resolve_at_ms - explanation.time_ms) : "–",
     }),
   );
+}
+
+/** A build can finish before its preemption reaches the worker, and its result then counts. */
+function describeCancellation({ cancel_reason = "", result }) {
+  if (cancel_reason === "invalidated") {
+    return "not counted";
+  }
+  return cancel_reason === "preempted" && ["passed", "failed"].includes(result) ? "" : formatEnum(cancel_reason);
 }
 
 export function createHistoryCard({ history }) {
@@ -99,7 +107,7 @@ export function createBuildCard({ change, build_notes }, endMs) {
       Kind: (build) => build.kind,
       Result: (build) => [
         createBadge(getBuildState(build, change)),
-        build.cancel_reason === "invalidated" ? "not counted" : formatEnum(build.cancel_reason ?? ""),
+        describeCancellation(build),
       ],
       "Failed targets": (build) => createInlineList(build.failed_targets),
       ...(change.builds.some((build) => build.hinted_changes) && {

@@ -5,6 +5,7 @@ import { createBanner, createChangeBadges, createGroup, createInlineList, create
 import { createActionButton } from "../dialogs.js";
 import { createElement, updateChildren } from "../dom.js";
 import { formatChangePath, formatCount, formatDuration, formatProbability } from "../format.js";
+import { selectQueueOfChange } from "../routes.js";
 import {
   createBuildCard,
   createDependencyCard,
@@ -124,12 +125,16 @@ export function createChangeView(id, user) {
         // Only the controls need the summary.
         user.administrator && getJson("queue"),
       ]),
-    renderData: ([explanation, queue]) =>
+    renderData([explanation, queue]) {
+      if (explanation) {
+        selectQueueOfChange(explanation.change.queue);
+      }
       updateChildren(
         element,
         explanation
           ? createExplanation(explanation, queue, user)
           : createBanner("warning", `Change ${id} does not exist.`),
-      ),
+      );
+    },
   };
 }

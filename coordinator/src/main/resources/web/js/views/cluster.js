@@ -6,8 +6,8 @@ import { createBadge, createCard, createFieldList, createGroup, createNote, crea
 import { createElement, updateChildren } from "../dom.js";
 import { formatCount } from "../format.js";
 import { describePauseEnd } from "../pauses.js";
-import { DEFAULT_QUEUE, getSelectedQueue } from "../routes.js";
-import { createControlRecord, createQueueControls, describeUrgentChanges } from "./controls.js";
+import { getSelectedQueue, hasOtherQueues } from "../routes.js";
+import { createBudgetButton, createControlRecord, createQueueControls, describeUrgentChanges } from "./controls.js";
 import { createFreezeCard } from "./freezes.js";
 import { createWorkerList } from "./workers.js";
 
@@ -43,22 +43,34 @@ function describeLanding(pause) {
 
 function createControlCard(queue, urgentPage, user) {
   const { mainline, budget, effective_budget } = queue;
-  return createCard(
+  const isShared = hasOtherQueues(queue);
+  const clusterFields = {
+    Budget:
+      formatCount(budget) + (effective_budget > budget ? ` (${formatCount(effective_budget)} until builds finish)` : ""),
+    Workers: `${formatCount(queue.worker_count)} with ${formatCount(queue.worker_slot_count)} slots`,
+  };
+  const controls = user.administrator && createQueueControls(queue, urgentPage);
+  const budgetButton = user.administrator && createBudgetButton(queue);
+  const queueCard = createCard(
     "Controls",
     createFieldList({
-      Queue: (queue.queue !== DEFAULT_QUEUE || queue.queue_count > 1) && queue.queue,
+      Queue: isShared && queue.queue,
       Landing: describeLanding(queue.landing_pause),
       Urgent: queue.landing_pause?.allow_urgent && describeUrgentChanges(urgentPage),
-      Budget:
-        formatCount(budget) +
-        (effective_budget > budget ? ` (${formatCount(effective_budget)} until builds finish)` : ""),
-      Workers: `${formatCount(queue.worker_count)} with ${formatCount(queue.worker_slot_count)} slots`,
+      ...(!isShared && clusterFields),
       Mainline: mainline?.commit && [createBadge(mainline.health), mainline.commit.slice(0, 12)],
     }),
-    user.administrator
-      ? createQueueControls(queue, urgentPage)
+    controls
+      ? createGroup("toolbar", controls, !isShared && budgetButton)
       : createNote("Only administrators can use the controls."),
   );
+  return isShared
+    ? createGroup(
+        "stack",
+        queueCard,
+        createCard("All queues", createFieldList(clusterFields), createGroup("toolbar", budgetButton)),
+      )
+    : queueCard;
 }
 
 /** Returns null for a pattern, which has no changes of its own. */

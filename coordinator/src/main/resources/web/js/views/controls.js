@@ -14,7 +14,7 @@ import { createActionButton } from "../dialogs.js";
 import { updateChildren } from "../dom.js";
 import { formatCount, formatDateTime, formatEnum } from "../format.js";
 import { BROWSER_ZONE, parseEndTimeMs } from "../pauses.js";
-import { getSelectedQueue } from "../routes.js";
+import { formatQueueTitle, getSelectedQueue, hasOtherQueues } from "../routes.js";
 
 const PAGE_SIZE = 20;
 const SYSTEM_ACTOR = "(mergeq)";
@@ -35,6 +35,8 @@ export function createQueueControls(queue, urgentPage) {
   const postQueueControl = (path, body) => postControl(path, queue, body, { queue: queue.queue });
   const postPause = (body, { until }) =>
     postQueueControl("queue/pause", { ...body, until_ms: until ? parseEndTimeMs(until) : undefined });
+  const isFrozen = Boolean(queue.landing_pause?.freeze_window);
+  const manualPause = isFrozen ? queue.manual_pause : queue.landing_pause;
   const pause = {
     label: "Pause landing",
     description: "Nothing lands until landing is resumed. Builds continue. Every user sees the reason.",
@@ -47,28 +49,32 @@ export function createQueueControls(queue, urgentPage) {
     label: "Land only urgent changes",
     description: [
       "Only urgent changes and their stack ancestors land until landing is resumed. Builds continue. Every user sees the reason. ",
-      describeUrgentChanges(urgentPage),
+      isFrozen && !queue.landing_pause.allow_urgent
+        ? "The freeze stops urgent changes too, until it ends or is lifted for them."
+        : describeUrgentChanges(urgentPage),
     ],
     applyAction: (reason, values) => postPause({ reason, allow_urgent: true }, values),
   };
   const resume = {
     label: "Resume landing",
-    description: queue.landing_pause?.freeze_window
+    description: isFrozen
       ? "This ends every manual pause. The freeze stays in effect."
       : `This ends the pause by ${queue.landing_pause?.actor}: ${queue.landing_pause?.reason}`,
     applyAction: () => postQueueControl("queue/resume"),
   };
-  const setBudget = {
+  const actions = manualPause ? [resume, manualPause.allow_urgent ? pause : pauseExceptUrgent] : [pause, pauseExceptUrgent];
+  return actions.map((action) => createActionButton({ ...action, title: formatQueueTitle(action.label, queue) }));
+}
+
+export function createBudgetButton(queue) {
+  const scope = hasOtherQueues(queue) ? " of all queues" : "";
+  return createActionButton({
     label: "Set budget",
-    description: `The largest number of concurrent builds, now ${formatCount(queue.budget)}. A lower budget takes effect as builds finish.`,
+    title: `Set budget${scope}`,
+    description: `The largest number of concurrent builds${scope}, now ${formatCount(queue.budget)}. A lower budget takes effect as builds finish.`,
     input: { placeholder: "New budget", type: "number", min: 0 },
     applyAction: (budget) => postControl("queue/budget", queue, { budget: Number(budget) }),
-  };
-  const current = queue.landing_pause;
-  // A freeze that does not end by itself may hide a manual pause.
-  const isManual = current && (!current.freeze_window || current.resumes_at_ms === undefined);
-  const pauseActions = isManual ? [resume, current.allow_urgent ? pause : pauseExceptUrgent] : [pause, pauseExceptUrgent];
-  return createGroup("toolbar", [...pauseActions, setBudget].map(createActionButton));
+  });
 }
 
 export function createDrainButton({ name, drained }, queue) {

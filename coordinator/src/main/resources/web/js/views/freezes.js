@@ -5,6 +5,7 @@ import { createCard, createGroup, createNote, createTable } from "../components.
 import { createActionButton } from "../dialogs.js";
 import { formatDateTime } from "../format.js";
 import { BROWSER_ZONE } from "../pauses.js";
+import { formatQueueTitle } from "../routes.js";
 
 const postQueueControl = (path, queue, body) => postControl(`queue/${path}`, queue, body, { queue: queue.queue });
 
@@ -18,7 +19,7 @@ function describeState({ in_effect, start_ms, end_ms, lifted_until_ms }) {
 function createRemoveButton({ name, in_effect }, queue) {
   return createActionButton({
     label: "Remove",
-    title: `Remove ${name}`,
+    title: formatQueueTitle(`Remove ${name}`, queue),
     description: `${name} no longer stops landing${in_effect ? ", starting now" : ""}.`,
     applyAction: () => postQueueControl("remove-freeze-window", queue, { name }),
   });
@@ -45,7 +46,7 @@ function createActions(queue, windows) {
     applyAction: (unused, values) => postQueueControl("lift-freeze", queue, values),
   };
   const actions = windows.some((window) => window.in_effect) ? [lift, setWindow] : [setWindow];
-  return createGroup("toolbar", actions.map(createActionButton));
+  return createGroup("toolbar", actions.map((action) => createActionButton({ ...action, title: formatQueueTitle(action.label, queue) })));
 }
 
 export function createFreezeCard(queue, user) {

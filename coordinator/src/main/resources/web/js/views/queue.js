@@ -26,7 +26,7 @@ function createTotals(queue, latency) {
     createMetric(
       "Pending",
       formatCount(queue.pending_count),
-      queue.landing_pause ? "landing is paused" : "changes in the queue",
+      queue.landing_pause ? `landing is ${queue.landing_pause.freeze_window ? "frozen" : "paused"}` : "changes in the queue",
     ),
     createMetric(
       "Builds",

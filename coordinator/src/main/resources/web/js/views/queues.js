@@ -8,7 +8,12 @@ import { formatRoute, getRouteParameters, getSelectedQueue } from "../routes.js"
 
 const MAX_ROWS = 100;
 
-const hasPattern = (queue) => queue.branch?.includes("*");
+export const hasPattern = (queue) => queue.branch?.includes("*");
+
+const listStates = ({ conditions, frozen, options }) => [
+  ...conditions.map((condition) => (condition === "paused" && frozen ? "frozen" : condition)),
+  ...(options.max_slots === 0 ? ["no_slots"] : []),
+];
 
 const compareActivity = (first, second) =>
   second.pending_count - first.pending_count || second.conditions.length - first.conditions.length;
@@ -22,7 +27,7 @@ function createQueueTable(queues, filter) {
     createTable(matches.slice(0, MAX_ROWS), (queue) => queue.name, "No queue matches.", {
       // A pattern has no changes of its own, but it has controls.
       Queue: (queue) => createQueueLink(queue.name, hasPattern(queue) ? "#/cluster" : "#/"),
-      State: (queue) => queue.conditions.map(createBadge),
+      State: (queue) => listStates(queue).map(createBadge),
       Pending: (queue) => formatSize(queue, queue.pending_count),
       Oldest: ({ oldest_accepted_at_ms: sinceMs }) => (sinceMs ? formatDuration(Math.max(0, Date.now() - sinceMs)) : "–"),
       Builds: (queue) => formatSize(queue, queue.slot_count),

@@ -66,9 +66,23 @@ public final class FreezeMapper {
     /** Returns the effective pause of {@code queue}, with the time at which it next lets an urgent or an ordinary change land. */
     public static QueueSummary.@Nullable Pause findPause(QueueView queue, boolean isUrgent) {
         LandingPause pause = queue.getLandingPause();
-        if (pause == null) {
-            return null;
-        }
+        return pause == null ? null : toPause(pause, queue, isUrgent);
+    }
+
+    /** Returns the strictest manual pause of {@code queue}, if its effective pause is a freeze. */
+    public static QueueSummary.@Nullable Pause findManualPause(QueueView queue) {
+        LandingPause effective = queue.getLandingPause();
+        return effective == null || effective.freezeWindow() == null
+                ? null
+                : queue.getControls()
+                        .pauses()
+                        .streamManualPauses()
+                        .min(LandingPause.STRICTEST_FIRST)
+                        .map(pause -> toPause(pause, queue, /* isUrgent= */ false))
+                        .orElse(null);
+    }
+
+    private static QueueSummary.Pause toPause(LandingPause pause, QueueView queue, boolean isUrgent) {
         return new QueueSummary.Pause(
                 pause.actor(),
                 pause.reason(),

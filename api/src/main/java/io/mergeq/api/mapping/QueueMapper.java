@@ -6,6 +6,7 @@ import io.mergeq.config.LandingConfig;
 import io.mergeq.core.model.AuthorRules;
 import io.mergeq.core.model.FinalState;
 import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.model.LandingPause;
 import io.mergeq.core.model.QueueOverrides;
 import io.mergeq.core.model.QueueSetting;
 import io.mergeq.core.model.QueueSettings;
@@ -24,6 +25,7 @@ public final class QueueMapper {
     /** {@code repository} is the URL to show, and {@code hasProblem} says whether a health problem concerns this queue alone. */
     public static QueueDetail toDetail(QueueView queue, @Nullable String repository, boolean hasProblem) {
         QueueSettings settings = queue.getSettings();
+        LandingPause pause = queue.getLandingPause();
         return new QueueDetail(
                 queue.getName().value(),
                 repository,
@@ -36,6 +38,7 @@ public final class QueueMapper {
                 queue.getFinalCount(FinalState.CANCELLED),
                 queue.getLedger().countChargedSlots(),
                 findOldestAcceptanceMs(queue),
+                (pause != null && pause.freezeWindow() != null) ? true : null,
                 listConditions(queue, hasProblem));
     }
 

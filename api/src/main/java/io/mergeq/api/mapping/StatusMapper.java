@@ -18,8 +18,10 @@ import io.mergeq.core.model.QueueMode;
 import io.mergeq.core.model.WorkerSession;
 import io.mergeq.core.state.ClusterView;
 import io.mergeq.core.state.MainlineView;
+import io.mergeq.core.state.QueueView;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the queue's state to parts of response bodies. */
@@ -37,8 +39,12 @@ public final class StatusMapper {
 
     /** Returns the quarantine of each worker by its name. Each queue has one for each job that the worker fails. */
     public static Map<String, FaultStatus> indexQuarantines(ClusterView cluster) {
-        return cluster.getQueues().stream()
-                .flatMap(queue -> queue.getAttribution().getQuarantines().values().stream())
+        return indexQuarantines(cluster.getQueues().stream());
+    }
+
+    /** Like {@link #indexQuarantines(ClusterView)}, for the quarantines that {@code queues} have caused. */
+    public static Map<String, FaultStatus> indexQuarantines(Stream<QueueView> queues) {
+        return queues.flatMap(queue -> queue.getAttribution().getQuarantines().values().stream())
                 .collect(Collectors.toMap(
                         Fault::workerName,
                         fault -> new FaultStatus(fault.sinceMs(), fault.build().toString(), fault.job()),

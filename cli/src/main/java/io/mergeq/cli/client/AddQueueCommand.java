@@ -61,6 +61,11 @@ final class AddQueueCommand implements Callable<Integer> {
         QueueDetail queue = client.addQueue(
                 new AddQueueRequest(name, repository, branch, settings.toOptions(), requiresCodeHost ? true : null));
         new QueueListPrinter(output, Clock.systemUTC()).printSettings(queue);
+        if (queue.conditions().contains(QueueDetail.Condition.PAUSED)) {
+            output.getErrorWriter()
+                    .println("warning: landing is paused in queue " + queue.name() + "; see 'mergeq status --queue "
+                            + queue.name() + "'");
+        }
         if (queue.hasPattern()) {
             warnOfExcludedBranches(queue, client.listQueues().queues());
         }

@@ -55,6 +55,13 @@ record QueuePrinter(OutputOptions output, Clock clock) {
         if (pause != null) {
             fields.addRow("Landing", (pause.allowUrgent() ? "only urgent changes, " : "") + describePause(pause));
         }
+        QueueSummary.Pause manual = queue.manualPause();
+        if (manual != null) {
+            fields.addRow("Also", describePause(manual) + (manual.allowUrgent() ? " (except urgent changes)" : ""));
+        }
+        if (Objects.equals(queue.maxSlots(), 0)) {
+            fields.addRow("Max slots", "0, so no build starts: see 'mergeq queue set --max-slots'");
+        }
         Objects.requireNonNullElse(queue.freezeWindows(), List.<FreezeWindowDetail>of()).stream()
                 .filter(window -> !window.inEffect() && (pause == null || pause.freezeWindow() == null))
                 .min(Comparator.comparingLong(FreezeWindowDetail::startMs))

@@ -2,12 +2,16 @@ package io.mergeq.cli.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.api.ChangeFilter;
 import io.mergeq.cli.testing.Browser;
 import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.config.ClientConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,6 +62,56 @@ class QueuePageIT {
 
             browser.clickSelector("#queue-selector option[value=default]");
             browser.waitForText("dl", "Queue\ndefault", "enabled");
+
+            checkControlsOfAChangesQueue(
+                    browser,
+                    cluster.createClient().forQueue("tools").listChanges(ChangeFilter.ALL, null, 1).changes().get(0).id());
+            checkStates(browser, cluster);
         }
+    }
+
+    private static void checkControlsOfAChangesQueue(Browser browser, String id) {
+        browser.openChange(id);
+        browser.waitForText("main", "Queue\ntools");
+        browser.clickElement("Cluster");
+        browser.waitForText("[data-key=Controls]", "Queue\ntools");
+        browser.waitForText("[data-key='All queues']", "Budget", "Set budget");
+        browser.clickElement("Set budget");
+        browser.waitForText("dialog h2", "Set budget of all queues");
+        browser.clickElement("Close");
+        browser.clickElement("Resume landing");
+        browser.waitForText("dialog h2", "Resume landing in queue tools");
+        browser.clickSelector("dialog .primary");
+        browser.waitForText("[data-key=Controls]", "enabled");
+    }
+
+    private static void checkStates(Browser browser, ProcessCluster cluster) {
+        LocalTime now = LocalTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MINUTES);
+        cluster.runCommand(
+                        "freeze",
+                        "set",
+                        "night",
+                        "--queue=tools",
+                        "--zone=UTC",
+                        "--from=" + now.minusHours(2),
+                        "--to=" + now.plusHours(6))
+                .assertSuccess();
+        cluster.runCommand("queue", "set", "tools", "--max-slots=0").assertSuccess();
+        browser.waitForText("main", "Landing is frozen", "max_slots is 0");
+        browser.clickElement("Land only urgent changes");
+        browser.waitForText("dialog", "The freeze stops urgent changes too");
+        browser.enterText("dialog input", "incident\n");
+        browser.waitForText("main", "Landing is frozen", "paused landing, except for urgent changes", "Resume landing");
+
+        cluster.runCommand("queue", "add", "release", "--branch=release/*").assertSuccess();
+        browser.clickElement("Queues");
+        browser.waitForText("#queues", "frozen", "no slots");
+        browser.driver.executeScript("location.hash = '#/statistics?queue=release'");
+        browser.waitForText("[data-key=Controls]", "Queue\nrelease");
+        browser.waitForCount("nav a[hidden]", 2);
+
+        browser.driver.executeScript("location.hash = '#/cluster?queue=absent'");
+        browser.waitForText("#connection", "does not exist");
+        browser.waitForCount("[data-key=Coordinators]", 0);
     }
 }

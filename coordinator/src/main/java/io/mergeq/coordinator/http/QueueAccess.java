@@ -64,7 +64,7 @@ final class QueueAccess {
         this.cluster = cluster;
     }
 
-    private static boolean isReadable(RepositoryRights rights, QueueSettings settings) {
+    static boolean isReadable(RepositoryRights rights, QueueSettings settings) {
         return rights.getLevel(settings.repository()).includes(Level.READ);
     }
 

@@ -3,6 +3,7 @@ package io.mergeq.coordinator.http;
 import com.google.common.collect.Maps;
 import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.FaultStatus;
+import io.mergeq.api.HealthProblem;
 import io.mergeq.api.QueueNames;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.mapping.FreezeMapper;
@@ -10,6 +11,7 @@ import io.mergeq.api.mapping.QueueMapper;
 import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.config.Labels;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.auth.RepositoryRights;
 import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.monitoring.QueueMonitor;
 import io.mergeq.core.model.BuildState;
@@ -30,7 +32,7 @@ import java.util.stream.Collectors;
 record QueueRoutes(
         QueueService service, QueueAccess access, ReadExecutor reads, QueueMonitor monitor, ClusterHealth health) {
 
-    private record Subject(QueueSelection selection, int readableCount, boolean isOldClient) {}
+    private record Subject(QueueSelection selection, int readableCount, boolean isOldClient, boolean isAdministrator) {}
 
     void registerRoutes(ApiRouter router) {
         // Only the state thread has the event cursor that belongs to a state.
@@ -45,7 +47,7 @@ record QueueRoutes(
                         .apply(service, createSubject(call, access.selectQueues(call, QueueNames.DEFAULT)))
                         .thenApply(Optional::orElseThrow),
                 "queue");
-        router.addRead("/v1/cluster", call -> readClusterStatus());
+        router.addRead("/v1/cluster", call -> readClusterStatus(call.getRights()));
     }
 
     QueueSummary readSummary(ApiCall call, QueueSelection selection) {
@@ -55,13 +57,13 @@ record QueueRoutes(
     }
 
     private Subject createSubject(ApiCall call, QueueSelection selection) {
-        return new Subject(selection, access.countReadableQueues(call), call.isFromOldClient());
+        return new Subject(selection, access.countReadableQueues(call), call.isFromOldClient(), call.isAdministrator());
     }
 
-    private ClusterStatus readClusterStatus() {
+    private ClusterStatus readClusterStatus(RepositoryRights rights) {
         record Workers(List<ClusterStatus.WorkerStatus> sessions, List<String> drainedNames) {}
         Workers workers = service.readCopy((queue, submissions) -> new Workers(
-                        listWorkers(queue.getCluster()),
+                        listWorkers(queue.getCluster(), rights),
                         List.copyOf(queue.getLedger().getCluster().getDrainedWorkers())))
                 .join();
         Set<String> connectedNames = workers.sessions().stream()
@@ -113,6 +115,9 @@ record QueueRoutes(
                 queues.stream().anyMatch(queue -> queue.getLedger().getJobs().usesTeamCi()) ? true : null,
                 named.map(queue -> FreezeMapper.findPause(queue, /* isUrgent= */ false))
                         .orElse(null),
+                named.map(FreezeMapper::findManualPause).orElse(null),
+                named.map(queue -> QueueMapper.toOptions(queue.getSettings()).maxSlots())
+                        .orElse(null),
                 named.map(FreezeMapper::listWindows).orElse(null),
                 named.map(queue -> StatusMapper.fromMainline(queue.getMainline()))
                         .orElse(null),
@@ -123,20 +128,33 @@ record QueueRoutes(
                         .filter(problem -> problem.queue() == null || names.contains(problem.queue()))
                         .filter(problem ->
                                 !subject.isOldClient() || problem.kind().isKnownToRelease06())
+                        .map(problem -> subject.isAdministrator() ? problem : hideFileNames(problem))
                         .toList(),
                 service.getHistory()
                         .getEventCursors()
                         .toCursor(service.getHistory().getLastEventSequence()));
     }
 
+    /** An error in a file can name any user and any repository. */
+    private static HealthProblem hideFileNames(HealthProblem problem) {
+        return problem.kind() == HealthProblem.Kind.CREDENTIALS_FILE_INVALID
+                ? new HealthProblem(
+                        problem.kind(),
+                        "a coordinator's file of users or repositories is invalid; administrators see the error",
+                        problem.sinceMs(),
+                        problem.queue())
+                : problem;
+    }
+
     private static long countFinalChanges(List<QueueView> queues, FinalState state) {
         return queues.stream().mapToLong(queue -> queue.getFinalCount(state)).sum();
     }
 
-    private static List<ClusterStatus.WorkerStatus> listWorkers(ClusterView cluster) {
+    private static List<ClusterStatus.WorkerStatus> listWorkers(ClusterView cluster, RepositoryRights rights) {
         ClusterLedger ledger = cluster.getLedger();
         Set<String> drainedWorkers = ledger.getDrainedWorkers();
-        Map<String, FaultStatus> quarantines = StatusMapper.indexQuarantines(cluster);
+        Map<String, FaultStatus> quarantines = StatusMapper.indexQuarantines(
+                cluster.getQueues().stream().filter(queue -> QueueAccess.isReadable(rights, queue.getSettings())));
         return ledger.getSessions().stream()
                 .filter(session -> !session.isUnclaimed())
                 .map(session -> new ClusterStatus.WorkerStatus(

@@ -72,6 +72,7 @@ public final class Lander {
     private final LandingCheck check;
     private final LandingGuard guard;
     private final FenceWriter fences;
+    private final FreezeGuard freezes;
     private final FailureIsolation isolation = new FailureIsolation();
 
     /** The intent whose push blocks the current step. */
@@ -130,6 +131,7 @@ public final class Lander {
         this.clock = clock;
         this.schedule = schedule;
         this.check = check;
+        this.freezes = new FreezeGuard(queue);
         this.fences = new FenceWriter(queue, repository, guard, intentIds, () -> recordPushes(1));
     }
 
@@ -298,7 +300,20 @@ public final class Lander {
     }
 
     private StepResult beginLanding(
-            LandingState state, String tip, @Nullable RemoteRefs listing, List<LandingUnit> units) throws IOException {
+            LandingState state, String tip, @Nullable RemoteRefs listing, List<LandingUnit> candidates)
+            throws IOException {
+        List<LandingUnit> units = candidates;
+        if (!state.freezes().windows().isEmpty()) {
+            Instant now = clock.instant();
+            units = freezes.selectUnits(state.freezes(), candidates, now);
+            if (units.isEmpty()) {
+                delayLanding(POLL_INTERVAL);
+                reportRemoteError(
+                        state,
+                        FreezeGuard.describeClockProblem(state.freezes(), now).orElse(isolation.describeProblem()));
+                return StepResult.WAIT_FOR_EVENT;
+            }
+        }
         if (!tryReservePush()) {
             return StepResult.WAIT_FOR_EVENT;
         }
@@ -404,11 +419,14 @@ public final class Lander {
     }
 
     private StepResult finishIntent(LandingIntent intent, LandingState state) throws IOException {
+        Instant startedAt = clock.instant();
         IntentOutcome outcome = decideIntent(intent, state);
         recordPushes(outcome.kind() == IntentOutcome.Kind.LANDED ? 1 : PUSHES_PER_REFUSAL);
         List<ChangeId> changes = LandingUnit.listIds(state.units());
         if (outcome.hasTakenEffect()) {
-            isolation.recordLanding(changes, clock.instant());
+            Instant landedAt = clock.instant();
+            freezes.recordPush(Duration.between(startedAt, landedAt));
+            isolation.recordLanding(changes, landedAt);
             reportRemoteError(state, isolation.describeProblem());
             recorder.recordLanding(state, intent, outcome.kind() == IntentOutcome.Kind.LOST);
             fences.recordLanding(intent);

@@ -2,6 +2,7 @@ package io.mergeq.coordinator.landing;
 
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.FinalState;
+import io.mergeq.core.model.FreezeCalendar;
 import io.mergeq.core.model.HoldReason;
 import io.mergeq.core.model.LandingIntent;
 import io.mergeq.core.model.MainlineBreakage;
@@ -33,6 +34,7 @@ record LandingState(
         @Nullable String commit,
         @Nullable LandingIntent intent,
         boolean paused,
+        FreezeCalendar freezes,
         @Nullable MainlineBreakage breakage,
         @Nullable String remoteError,
         List<LandingUnit> units,
@@ -90,6 +92,7 @@ record LandingState(
                 mainline.getCommit(),
                 intent,
                 paused,
+                queue.getFreezeCalendar(),
                 mainline.getBreakage(),
                 mainline.getRemoteError(),
                 List.copyOf(units),

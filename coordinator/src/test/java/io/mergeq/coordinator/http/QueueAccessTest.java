@@ -17,6 +17,7 @@ import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.config.ClusterDefinition;
+import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.BuildKind;
@@ -101,6 +102,8 @@ class QueueAccessTest {
         admin.forQueue(HIDDEN.value()).getControls().pauseLanding("secret-reason");
         admin.forQueue(HIDDEN.value()).getControls().quarantineTest("secret-test", 99_999_999_999_999L, null);
         server.health.forQueue(HIDDEN).addCheck(HealthProblem.Kind.COMMIT_MISSING, () -> Optional.of("secret-problem"));
+        server.health.addCheck(
+                HealthProblem.Kind.CREDENTIALS_FILE_INVALID, () -> Optional.of("repositories/secret.yaml"));
         server.health.runChecks();
         server.log = Optional.of(new LogChunk(ByteString.copyFromUtf8("secret-log"), 10, true));
     }
@@ -241,6 +244,18 @@ class QueueAccessTest {
         admin.getQueues().removeQueue("stable");
 
         assertThat(sendRequest("admin", "POST", target, "{'name':'stable'}")).contains("stale_control");
+    }
+
+    @Test
+    void listOfWorkersOmitsTheQuarantinesOfUnreadableQueues() {
+        server.service.applyCommand(Command.InQueue.addressCommand(
+                HIDDEN,
+                new AttributionCommand.QuarantineWorker(
+                        "w", new BuildId(1), List.of("secret-target"), new ChangeId("pending"), null)));
+
+        assertThat(carol.getClusterStatus().workers().get(0).quarantine()).isNotNull();
+        assertThat(server.client.getClusterStatus().workers().get(0).quarantine())
+                .isNull();
     }
 
     private void removeHiddenQueue() {

@@ -43,6 +43,7 @@ class QueueMetricsTest {
                         0,
                         0,
                         1_000L,
+                        null,
                         index == 1 ? List.of(QueueDetail.Condition.OUTAGE) : List.of()))
                 .toList();
 
