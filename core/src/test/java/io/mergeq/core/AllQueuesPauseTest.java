@@ -24,15 +24,26 @@ class AllQueuesPauseTest {
 
     @Test
     void pauseCoversLaterQueuesUntilAllAreResumed() {
+        addQueue("docs", "");
         applyToAll(PAUSE);
         queue.applyCommand(new Control.ResumeLanding("ada"));
         queue.replicas.restoreReplica();
 
         addQueue("stable", "");
-        assertThat(listPausedQueues()).containsExactly("stable");
+        assertThat(listPausedQueues()).containsExactly("docs", "stable");
 
         applyToAll(RESUME);
         addQueue("tools", "/tools");
+        assertThat(listPausedQueues()).isEmpty();
+    }
+
+    @Test
+    void pauseThatEveryQueueHasEndedCoversNoLaterQueue() {
+        applyToAll(PAUSE);
+        queue.applyCommand(new Control.ResumeLanding("ada"));
+
+        addQueue("stable", "");
+
         assertThat(listPausedQueues()).isEmpty();
     }
 

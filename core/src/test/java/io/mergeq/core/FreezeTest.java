@@ -25,6 +25,8 @@ import io.mergeq.core.model.ZoneOffsets;
 import io.mergeq.core.state.QueueView;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timed pauses and freeze windows. Every time is an hour after the epoch. */
 class FreezeTest {
@@ -242,8 +244,9 @@ class FreezeTest {
         assertThat(child.getLandingPause()).isNull();
     }
 
-    @Test
-    void upgradeAppliesAHiddenWindowOfThePattern() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void upgradeAppliesAHiddenWindowOfThePatternWithItsLift(boolean isLifted) {
         queue = TestQueue.createWithRules(RulesVersion.V5);
         queue.applyCommand(new Control.SetQueue(PATTERN, PATTERN_SETTINGS, "ada"));
         QueueView child = addChild("release/1");
@@ -251,9 +254,13 @@ class FreezeTest {
         queue.applyCommand(new Command.InQueue(PATTERN, createWindow("night", 0, 8)));
         assertThat(child.getLandingPause()).isNull();
 
+        if (isLifted) {
+            queue.applyCommand(new Command.InQueue(PATTERN, new Control.LiftFreeze(false, "ada")));
+        }
+
         queue.applyCommand(new Command.RaiseRulesVersion(RulesVersion.V6));
 
-        assertThat(child.getLandingPause()).isNotNull();
+        assertThat(child.getLandingPause() == null).isEqualTo(isLifted);
     }
 
     @Test

@@ -2,8 +2,6 @@ package io.mergeq.git;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -40,8 +38,6 @@ public final class SubmoduleMirrors {
     private static final String DEFAULT_BRANCH_REF = "refs/mergeq/default-branch";
 
     private final Map<String, SubmoduleTags> tagsByUrl = new ConcurrentHashMap<>();
-    private final Cache<List<String>, Boolean> commitsWithoutFence =
-            CacheBuilder.newBuilder().maximumSize(10_000).build();
     private final Path directory;
     private volatile String parentUrl;
     private final Map<String, Mirror> mirrorsByUrl = new HashMap<>();
@@ -107,25 +103,20 @@ public final class SubmoduleMirrors {
         return mirror;
     }
 
-    /** Returns whether a merge queue lands on {@code resolvedUrl}. It asks the remote once for each {@code commit} that builds use. */
-    public boolean hasFence(String resolvedUrl, String commit) throws IOException {
-        List<String> key = List.of(resolvedUrl, commit);
-        if (commitsWithoutFence.getIfPresent(key) != null) {
+    /** Returns whether {@code commit} would have to be fetched from a repository on which a merge queue lands. A mirrored one needs no server. */
+    public boolean needsFetchFromQueue(String resolvedUrl, String commit) throws IOException {
+        Mirror mirror = openMirror(resolvedUrl);
+        if (mirror.containsCommits(List.of(commit))) {
             return false;
         }
         try {
-            if (!openMirror(resolvedUrl)
-                    .getRemoteGit()
+            return !mirror.getRemoteGit()
                     .runCommand("ls-remote", Mirror.REMOTE, "refs/mergeq/*fence", "refs/heads/mergeq/fence*")
                     .output()
-                    .isBlank()) {
-                return true;
-            }
+                    .isBlank();
         } catch (GitException e) {
             throw classifyFetchError(Git.redactCredentials(resolvedUrl), commit, String.valueOf(e.getMessage()));
         }
-        commitsWithoutFence.put(key, true);
-        return false;
     }
 
     /** Returns the tip of the default branch of {@code url}, for which {@link #fetchCommit} has succeeded, if it has one. */

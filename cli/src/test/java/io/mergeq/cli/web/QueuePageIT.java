@@ -6,6 +6,7 @@ import io.mergeq.api.ChangeFilter;
 import io.mergeq.cli.testing.Browser;
 import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.config.ClientConfig;
+import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,8 +66,36 @@ class QueuePageIT {
 
             checkControlsOfAChangesQueue(
                     browser,
-                    cluster.createClient().forQueue("tools").listChanges(ChangeFilter.ALL, null, 1).changes().get(0).id());
+                    cluster.createClient()
+                            .forQueue("tools")
+                            .listChanges(ChangeFilter.ALL, null, 1)
+                            .changes()
+                            .get(0)
+                            .id());
             checkStates(browser, cluster);
+        }
+    }
+
+    @Test
+    void patternHasOnlyTheViewOfItsControls(@TempDir Path directory) throws IOException {
+        TestRemote remote = new TestRemote(directory);
+        Path root = directory.resolve("cluster");
+        try (Browser browser = new Browser(directory.resolve("profile"));
+                ProcessCluster cluster = ProcessCluster.start(
+                        root,
+                        "--coordinators=1",
+                        "--workers=1",
+                        "--repository",
+                        remote.getUrl(),
+                        "--build-command=true")) {
+            cluster.runCommand("queue", "add", "release", "--branch=release/*").assertSuccess();
+            browser.signIn(ClientConfig.load(root.resolve("client.yaml")));
+            browser.waitForText("nav", "Queues");
+
+            browser.driver.executeScript("location.hash = '#/statistics?queue=release'");
+
+            browser.waitForText("[data-key=Controls]", "Queue\nrelease");
+            browser.waitForCount("nav a[hidden]", 2);
         }
     }
 
@@ -103,12 +132,8 @@ class QueuePageIT {
         browser.enterText("dialog input", "incident\n");
         browser.waitForText("main", "Landing is frozen", "paused landing, except for urgent changes", "Resume landing");
 
-        cluster.runCommand("queue", "add", "release", "--branch=release/*").assertSuccess();
         browser.clickElement("Queues");
         browser.waitForText("#queues", "frozen", "no slots");
-        browser.driver.executeScript("location.hash = '#/statistics?queue=release'");
-        browser.waitForText("[data-key=Controls]", "Queue\nrelease");
-        browser.waitForCount("nav a[hidden]", 2);
 
         browser.driver.executeScript("location.hash = '#/cluster?queue=absent'");
         browser.waitForText("#connection", "does not exist");

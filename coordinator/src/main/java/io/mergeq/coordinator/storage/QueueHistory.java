@@ -8,12 +8,22 @@ import io.mergeq.core.model.QueueName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The final changes of one queue, without those of a removed queue of its name. Events, their sequences and aliases remain those of the whole cluster. */
+/** The final changes of one queue. Events, their sequences and aliases remain those of the whole cluster. */
 public record QueueHistory(HistoryReader cluster, QueueName queue) implements HistoryReader {
+    /** Also finds the change of a removed queue with this name and repository, because that repository still has its commits. */
     @Override
     public @Nullable FinalChange findChange(ChangeId id) {
         FinalChange change = cluster.findChange(id);
-        return change != null && change.queue().equals(queue) && findRemovedQueue(change) == null ? change : null;
+        if (change == null || !change.queue().equals(queue)) {
+            return null;
+        }
+        QueueLifetime removed = findRemovedQueue(change);
+        if (removed == null) {
+            return change;
+        }
+        List<QueueLifetime> lifetimes = listLifetimes(queue);
+        String repository = lifetimes.get(lifetimes.size() - 1).settings().repository();
+        return removed.settings().repository().equals(repository) ? change : null;
     }
 
     @Override

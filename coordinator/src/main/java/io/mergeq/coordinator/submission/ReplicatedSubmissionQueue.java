@@ -26,6 +26,11 @@ record ReplicatedSubmissionQueue(QueueService service, MainlineRecorder recorder
     }
 
     @Override
+    public boolean isOfRemovedQueue(FinalChange change) {
+        return service.getHistory().findRemovedQueue(change) != null;
+    }
+
+    @Override
     public @Nullable ChangeId findAlias(ChangeId id) {
         return service.getHistory().findAlias(id);
     }

@@ -344,6 +344,20 @@ class QueueSupervisorTest {
         assertThat(listQueueNames()).containsExactly("default", "version");
     }
 
+    @Test
+    void queueThatWasAddedAgainRefusesTheIdOfItsPredecessor() throws IOException {
+        main.createBranch("v1", Map.of("version", "1"));
+        main.createBranch("v2", Map.of("version", "2"));
+        addQueue("stable", null, "v1");
+        submitBranch(main, "stable", "fix");
+        client.cancelChange("fix");
+        client.getQueues().removeQueue("stable");
+        addQueue("stable", null, "v2");
+
+        assertThatThrownBy(() -> client.forQueue("stable").submitBranch(new BranchSubmitRequest("fix", "fix")))
+                .hasMessageContaining("in use in another queue");
+    }
+
     private Path saveConnection(URI hostUrl) throws IOException {
         CodeHostConfig host = new CodeHostConfig(
                 CodeHostConfig.Type.GITEA,

@@ -63,8 +63,10 @@ class QueueIndexTest {
                     .containsExactly("t1");
             assertThat(store.getHistory().getQueueStart(TOOLS)).isEqualTo(new QueueStart(addedSequence, 1));
             QueueHistory history = new QueueHistory(store.getHistory(), TOOLS);
-            assertThat(history.findChange(new ChangeId("t0"))).isNull();
-            assertThat(history.findChange(new ChangeId("t1"))).isNotNull();
+            assertThat(history.findRemovedQueue(history.findChange(new ChangeId("t0"))))
+                    .isNotNull();
+            assertThat(history.findRemovedQueue(history.findChange(new ChangeId("t1"))))
+                    .isNull();
             assertThat(listIds(
                             store.getHistory(),
                             new ChangeFilter(
@@ -73,6 +75,11 @@ class QueueIndexTest {
                                     TOOLS,
                                     history.listRemovedQueues().get(0))))
                     .containsExactly("t0");
+            applyCommands(
+                    store,
+                    new Control.RemoveQueue(TOOLS, "admin"),
+                    new Control.SetQueue(TOOLS, QueueSettings.INITIAL.withMainline("/other", ""), "admin"));
+            assertThat(history.findChange(new ChangeId("t1"))).isNull();
         }
     }
 

@@ -25,8 +25,8 @@ record AllQueuesManager(PatternQueues patterns) {
     }
 
     /**
-     * Returns the pause with which a new queue without a pattern starts. That of a restore or recovery lasts while any queue has it, because
-     * the operator may end it queue by queue.
+     * Returns the pause with which a new queue without a pattern starts. That of all queues, or of a restore or recovery, lasts while any queue has
+     * it, because the operator may end it queue by queue.
      */
     static @Nullable LandingPause findInitialPause(ClusterState cluster, QueueName newQueue) {
         LandingPause pause = cluster.allQueuesPause;
@@ -39,7 +39,9 @@ record AllQueuesManager(PatternQueues patterns) {
         boolean hasOnlyBackupPauses =
                 others.stream().allMatch(pauses -> pauses.streamManualPauses().anyMatch(LandingPause::isFromBackup));
         return Stream.concat(
-                        Stream.ofNullable(pause).filter(stored -> stored.getEndMs() > cluster.timeMs),
+                        Stream.ofNullable(pause)
+                                .filter(stored -> stored.getEndMs() > cluster.timeMs
+                                        && others.stream().anyMatch(pauses -> stored.equals(pauses.allQueues()))),
                         others.stream()
                                 .flatMap(LandingPauses::streamManualPauses)
                                 .filter(other ->

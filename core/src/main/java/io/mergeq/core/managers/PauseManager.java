@@ -140,6 +140,17 @@ final class PauseManager {
                 .toList());
     }
 
+    /** Earlier rules dropped those of {@code patternLifts} whose windows an own window hid. */
+    void addLiftsOfRevealedWindows(List<Freezes.Lift> patternLifts) {
+        Freezes freezes = state.controls.freezes();
+        setLifts(Stream.concat(
+                        freezes.lifts().stream(),
+                        patternLifts.stream()
+                                .filter(lift -> freezes.hasWindow(lift.window()))
+                                .map(lift -> lift.withWindow(state.getInheritedWindowName(lift.window()))))
+                .toList());
+    }
+
     private void setLifts(List<Freezes.Lift> lifts) {
         setFreezes(state.controls.freezes().withLifts(lifts));
     }

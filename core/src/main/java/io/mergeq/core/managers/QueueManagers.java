@@ -60,9 +60,12 @@ public final class QueueManagers implements SubmissionView {
 
     /** Applies the pattern's windows that earlier rules hid, and makes a pause of all queues that of the cluster. */
     public void upgradePauses() {
+        QueueName parent = state.getSettings().parent();
         if (state.getName().equals(QueueName.DEFAULT)) {
             state.cluster.allQueuesPause = state.controls.pauses().allQueues();
-        } else if (state.getSettings().parent() != null) {
+        } else if (parent != null) {
+            pauses.addLiftsOfRevealedWindows(
+                    state.cluster.getQueue(parent).controls.freezes().lifts());
             pauses.updateSchedule();
         }
     }

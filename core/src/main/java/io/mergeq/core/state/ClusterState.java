@@ -45,7 +45,7 @@ public final class ClusterState implements ClusterView {
 
     public ControlRequests controls = ControlRequests.EMPTY;
 
-    /** The pause with which a new queue starts, unless it has expired. The resume of a single queue does not end it. */
+    /** The pause with which a new queue starts, unless it has expired or every queue has been resumed. */
     public @Nullable LandingPause allQueuesPause;
 
     public NotificationState notifications = NotificationState.EMPTY;

@@ -58,7 +58,9 @@ record RequestAnswers(SubmissionQueue queue, PendingBranches pending, BranchFetc
 
     private Optional<Submission> findChange(ChangeId id) {
         return pending.readQueue(view -> view.findSubmission(id))
-                .or(() -> Optional.ofNullable(queue.findFinalChange(id)).map(FinalChange::toSubmission));
+                .or(() -> Optional.ofNullable(queue.findFinalChange(id))
+                        .filter(change -> !queue.isOfRemovedQueue(change))
+                        .map(FinalChange::toSubmission));
     }
 
     /** {@code commit} is null if the branch has been deleted. */

@@ -23,6 +23,11 @@ public interface SubmissionQueue {
     @Nullable
     ChangeId findAlias(ChangeId id);
 
+    /** Returns whether {@code change} belongs to a removed queue whose name this queue has. */
+    default boolean isOfRemovedQueue(FinalChange change) {
+        return false;
+    }
+
     /** Returns up to {@code limit} of the most recently resolved changes. */
     List<FinalChange> listRecentFinalChanges(int limit);
 

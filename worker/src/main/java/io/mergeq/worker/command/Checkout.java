@@ -275,9 +275,8 @@ final class Checkout {
                 Checkout checkout = new Checkout(
                         directory.resolve(submodule.path()),
                         gitDirectory.resolve("submodule-" + submoduleCheckouts.size()),
-                        fetchSubmodule(submodule, submodule.url(), landedUrls),
+                        fetchSubmodule(submodule, submodule.url(), landedUrls, access),
                         primary.resolveSubmodule(submodule.url()));
-                ForbiddenRepositories.checkFence(access, mirror.getSubmodules(), submodule, resolvedUrls);
                 checkout.source = BuildSource.DEFAULT.withAccess(access);
                 List<String> pins = landedSubmodules.stream()
                         .filter(landed -> landed.path().equals(submodule.path())
@@ -295,8 +294,13 @@ final class Checkout {
     }
 
     /** A missing commit is the change's fault only if the primary repository lacks it too. */
-    private Mirror fetchSubmodule(Submodule submodule, String url, Set<String> landedUrls) throws IOException {
+    private Mirror fetchSubmodule(Submodule submodule, String url, Set<String> landedUrls, BuildSource.Access access)
+            throws IOException {
         try {
+            // A URL that has not landed is refused without a request.
+            if (landedUrls.containsAll(resolveUrl(submodule))) {
+                ForbiddenRepositories.checkFence(access, mirror.getSubmodules(), submodule, resolveUrl(submodule));
+            }
             return mirror.getSubmodules().fetchCommit(url, submodule.commit(), landedUrls);
         } catch (GitException e) {
             if (CheckoutErrors.isInvalidTree(e) && !Collections.disjoint(landedUrls, resolveUrl(submodule))) {

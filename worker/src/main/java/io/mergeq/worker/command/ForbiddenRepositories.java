@@ -55,7 +55,7 @@ final class ForbiddenRepositories {
                     && Stream.of(url, access.primaryPath())
                             .map(RepositoryUrls::computePathKey)
                             .noneMatch(readableKeys::contains)
-                    && mirrors.hasFence(url, submodule.commit())) {
+                    && mirrors.needsFetchFromQueue(url, submodule.commit())) {
                 throw new GitException(SubmoduleMirrors.INVALID_SUBMODULE + ": " + Git.redactCredentials(url)
                         + " has a merge queue, so it may be another repository of this cluster" + REMEDY);
             }

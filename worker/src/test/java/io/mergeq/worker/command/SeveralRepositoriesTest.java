@@ -112,6 +112,17 @@ class SeveralRepositoriesTest {
     }
 
     @Test
+    void mirroredSubmoduleNeedsNoServerAfterARestart() throws IOException {
+        landSubmodule("../tools/remote.git");
+        assertPasses(own, "", "test -e lib/private");
+        fixture.close();
+        fixture = createFixture();
+        Files.move(Path.of(tools.getUrl()), directory.resolve("moved"));
+
+        assertPasses(own, "", "test -e lib/private");
+    }
+
+    @Test
     void relativeSubmoduleIsAlsoResolvedAgainstThePrimary() throws IOException {
         TestRemote mirror = new TestRemote(directory.resolve("sibling"));
         String commit = mirror.pushToMainline(Map.of("private", SECRET));
