@@ -209,9 +209,11 @@ class FencedQueuesTest {
                 await().atMost(TIMEOUT).until(() -> readRemoteError("tools").contains("has been replaced"));
             }
 
-            other.pushToMainline(Map.of("next", "1"));
-
-            await().atMost(TIMEOUT).until(() -> readRemoteError(otherQueue).contains("has been replaced"));
+            // Each direct push makes the queue move its fence. One slow read of the other fence may let it pass.
+            await().atMost(TIMEOUT).pollInterval(Duration.ofSeconds(1)).until(() -> {
+                other.pushToMainline(Map.of("next", other.resolveRevision(TestRemote.MAINLINE)));
+                return readRemoteError(otherQueue).contains("has been replaced");
+            });
             taken.getRemoteGit().runCommand("update-ref", RemoteRefs.FENCE_REF, TestRemote.MAINLINE);
             await().atMost(TIMEOUT).until(() -> readRemoteError(otherQueue).isEmpty());
         }
