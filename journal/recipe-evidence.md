@@ -15,7 +15,7 @@ fault of the recipe.
 | Do the other tests pass? | A rerun without the quarantined ones | Lists of log lines for Bazel and Jest |
 
 **Bazel's filters.** `--test_filter` has no common syntax, and a runner that misreads one can pass with no test. So the recipe
-prefers variables that only one runner reads: `GTEST_FILTER`, `PYTEST_ADDOPTS` and `MERGEQ_SKIPPED_TESTS`. Java and Go rules get
+prefers variables that only one runner reads: `GTEST_FILTER`, [`PYTEST_ADDOPTS`](bugs/results-pytest-filter-skips-other-test.md) and `MERGEQ_SKIPPED_TESTS`. Java and Go rules get
 `--test_filter`. The rerun must report every test that had passed, and with `--test_filter` at least one. Otherwise a plain rerun
 must pass. The values are inherited from the client's environment, because conda-forge's launcher splits arguments at spaces.
 
@@ -23,8 +23,6 @@ must pass. The values are inherited from the client's environment, because conda
 
 - Maven does not rerun. Its extension sees Surefire's own exception, which has a cause after a crash, and the recipe compares the
   printed totals with the reports. Two texts, for a timeout and for `failOnFlakeCount`, remain a list.
-- pytest's `-k` matches substrings. A test whose name contains the quarantined one is skipped too. If it had passed, the rerun
-  proves nothing; if the runner had stopped before it, it goes unnoticed.
 - The filters for GoogleTest, JUnit and Go were not run against those runners.
 
 **Tests.** `RecipeDifferentialIT` compares each recipe with its tool's full build. `-Drecipes.seed` and `-Drecipes.editCount` give it more cases.

@@ -16,6 +16,7 @@ ENDS_WITH_JEST = re.compile(r"((?:[^&|;#\n]+&&)*)\s*(?:cross-env\s+)?(?:\w+=\S*\
 CONFLICTING_OPTION = re.compile(r"\s--(\s|$|test-?[rR]esults-?[pP]rocessor|bail)|\s-b\b")
 COLOR_OR_CONTROL_CHARACTER = re.compile("\x1b\\[[\\d;]*m|[\x00-\x08\x0b\x0c\x0e-\x1f\ud800-\udfff\ufffe\uffff]")
 PROCESSOR_FILE = Path(__file__).resolve().with_name("jest_results_processor.cjs")
+COVERAGE_REPORTER_FILE = PROCESSOR_FILE.with_name("jest_coverage_reporter.cjs")
 RESULTS_FILE_NAME = "jest-results.json"
 
 
@@ -44,7 +45,11 @@ def list_options(script: str) -> list[str]:
 
 
 def read_tests(directory: Path) -> list[JestTest]:
-    return [JestTest(**fields) for fields in json.loads((directory / RESULTS_FILE_NAME).read_bytes())]
+    return [JestTest(**fields) for fields in json.loads((directory / RESULTS_FILE_NAME).read_bytes())["tests"]]
+
+
+def has_coverage_threshold(directory: Path) -> bool:
+    return json.loads((directory / RESULTS_FILE_NAME).read_bytes())["has_threshold"]
 
 
 def write_report(tests: list[JestTest], directory: Path) -> Path:
@@ -77,14 +82,15 @@ def escape_character(character: str) -> str:
     return "".join(f"\\u{unit}" for unit in character.encode("utf-16-be", "surrogatepass").hex(" ", 2).split())
 
 
-def passes_without_failed_tests(tests: list[JestTest], rerun_jest: Callable[[list[str]], list[JestTest] | None]) -> bool:
+def passes_without_failed_tests(tests: list[JestTest], rerun_jest: Callable[[list[str]], list[JestTest] | None], *, has_threshold: bool) -> bool:
     """Proves that the failed ones of `tests` are the only cause of a failure. `rerun_jest` returns None unless its status is 0."""
 
     def select_tests(candidates: list[JestTest], status: str) -> set[tuple[str, str]]:
         return {(test.file, test.title) for test in candidates if test.status == status}
 
     print("Running the test script again without those tests.", flush=True)
-    rerun_tests = rerun_jest([format_exclusion(tests)])
+    # The skipped tests may cover code that no other does, so a further run with all tests decides on the coverage.
+    rerun_tests = rerun_jest([format_exclusion(tests), *(["--coverageThreshold={}"] if has_threshold else [])])
     skipped_tests = select_tests(rerun_tests or [], "pending") & select_tests(tests, "passed") - select_tests(tests, "failed")
     # The pattern has also skipped the tests of other files that have an equal title.
     for file in sorted({file for file, _ in skipped_tests}):
@@ -94,5 +100,8 @@ def passes_without_failed_tests(tests: list[JestTest], rerun_jest: Callable[[lis
             skipped_tests -= select_tests(rerun_tests or [], "passed")
     if rerun_tests is None or skipped_tests:
         print("The quarantine does not apply, because the other tests did not pass in a run without the quarantined ones.", flush=True)
+        return False
+    if has_threshold and rerun_jest([f"--reporters={COVERAGE_REPORTER_FILE}"]) is None:
+        print("The quarantine does not apply, because a run with all tests did not meet the coverage thresholds.", flush=True)
         return False
     return True

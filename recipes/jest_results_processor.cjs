@@ -18,21 +18,23 @@ function listTests(file) {
   return hasFileError ? [...tests, {file: file.testFilePath, title: '', status: 'failed', message, duration_ms: 0}] : tests;
 }
 
-function findProjectProcessor() {
+function readGlobalSettings() {
   const options = process.argv.slice(1).filter(option => !option.startsWith('--testResultsProcessor='));
-  const output = execFileSync(process.execPath, [...options, '--showConfig'], {encoding: 'utf8', maxBuffer: Infinity});
-  // A configuration file may print other text first.
-  const match = /^ {4}"testResultsProcessor": (".*"),?$/m.exec(output);
-  return match && JSON.parse(match[1]);
+  // A test may have changed the working directory. PWD is still the one in which the shell has started Jest.
+  return execFileSync(process.execPath, [...options, '--showConfig'], {cwd: process.env.PWD, encoding: 'utf8', maxBuffer: Infinity});
 }
 
 module.exports = results => {
+  // A configuration file may print other text before this JSON, in which only the global settings have this indentation.
+  const settings = readGlobalSettings();
   try {
-    fs.writeFileSync(process.env.MERGEQ_JEST_RESULTS_FILE, JSON.stringify(results.testResults.flatMap(listTests)));
+    const tests = results.testResults.flatMap(listTests);
+    const hasThreshold = /^ {4}"collectCoverage": true/m.test(settings) && /^ {4}"coverageThreshold": \{/m.test(settings);
+    fs.writeFileSync(process.env.MERGEQ_JEST_RESULTS_FILE, JSON.stringify({tests, has_threshold: hasThreshold}));
   } catch (error) {
     console.error(`Cannot write Jest's results for mergeq: ${error}`);
   }
-  const path = findProjectProcessor();
+  const path = JSON.parse(/^ {4}"testResultsProcessor": (".*"),?$/m.exec(settings)?.[1] ?? 'null');
   if (!path) {
     return results;
   }

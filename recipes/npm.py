@@ -197,8 +197,9 @@ def run_tests(name: str, arguments: list[str], directory: Path) -> int:
         with log_result_errors(f"Jest's results for {name}"):
             tests = jest_results.read_tests(directory)
             report = jest_results.write_report(tests, directory)
-            if status and has_only_quarantined_failures(name, [report]) and jest_results.passes_without_failed_tests(tests, rerun_jest):
-                status = 0
+            if status and has_only_quarantined_failures(name, [report]):
+                has_threshold = jest_results.has_coverage_threshold(directory)
+                status = 0 if jest_results.passes_without_failed_tests(tests, rerun_jest, has_threshold=has_threshold) else status
     elif status and read_quarantines():
         print(f"No quarantine applies to {name}, because its test script did not end with a complete run of Jest.", flush=True)
     report_error_locations(locations if status else [])

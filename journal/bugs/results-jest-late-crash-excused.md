@@ -9,6 +9,6 @@ more. The list of lines and the check of reporters are deleted.
 
 **Other options.** A results processor could clear `success` in the first run, but it cannot see whether a reporter has failed too.
 
-**Cost.** A second run of the workspace's test script for each quarantined failure. It must meet coverage thresholds without the skipped tests.
+**Cost.** A second run of the workspace's test script for each quarantined failure. With coverage thresholds, [a third](results-jest-coverage-defeats-quarantine.md).
 
 **Test.** `RecipeResultsIT.npmExcusesNoFailureOfJestThatNoTestCaused`, with a stand-in for Jest, and with the real one if `JEST_NODE_MODULES` is set.

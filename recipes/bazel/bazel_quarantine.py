@@ -10,6 +10,8 @@ from junit_reports import TestCase, collect_cases, has_only_quarantined_failures
 
 # Marks the report that Bazel writes for a runner without one. Its only test stands for the whole run.
 GENERATED_REPORT_TEXT = b"Generated test.log"
+PYTEST_REPORT_TEXT = re.compile(rb'<testsuites? name="pytest')
+PYTEST_KEYWORD = re.compile(r"[\w:+.\[\]/-]+")
 
 
 def list_failed_attempts(run: BazelRun, label: str) -> list[Attempt]:
@@ -27,16 +29,23 @@ def may_be_excused(run: BazelRun, label: str) -> bool:
 
 
 def create_exclusion_variables(cases: list[TestCase]) -> dict[str, str]:
-    """Returns the variables that make a runner skip `cases`. A runner that ignores them repeats all its tests."""
-    variables = {
+    """Returns the variables that make a runner skip exactly `cases`. A runner that ignores them repeats all its tests."""
+    return {
         "MERGEQ_SKIPPED_TESTS": "\n".join(case.name for case in cases),
         "GTEST_FILTER": "-" + ":".join(f"{case.class_name}.{case.case_name}" for case in cases),
     }
-    # pytest compares these expressions with the names of a test and of its class or module.
-    keywords = [(case.class_name.rpartition(".")[2], case.case_name) for case in cases]
-    if all(re.fullmatch(r"[\w:+.\[\]/-]+", word) for words in keywords for word in words):
-        variables["PYTEST_ADDOPTS"] = "-k '" + " and ".join(f"not ({parent} and {name})" for parent, name in keywords) + "'"
-    return variables
+
+
+def format_pytest_options(excluded_cases: list[TestCase], other_cases: set[TestCase]) -> str:
+    """pytest compares substrings and ignores case, so the expression includes again those of `other_cases` that it would exclude."""
+
+    def list_terms(cases: list[TestCase]) -> list[str]:
+        keywords = ((case.class_name.rpartition(".")[2], case.case_name) for case in cases)
+        return [f"({parent} and {name})" for parent, name in keywords if PYTEST_KEYWORD.fullmatch(parent) and PYTEST_KEYWORD.fullmatch(name)]
+
+    similar_cases = sorted(case for case in other_cases if any(excluded.case_name.lower() in case.name.lower() for excluded in excluded_cases))
+    exclusions = list_terms(excluded_cases)
+    return "-k '" + " or ".join([f"not ({' or '.join(exclusions)})", *list_terms(similar_cases)]) + "'" if exclusions else ""
 
 
 def list_filter_options(cases: list[TestCase], rule_kind: str) -> list[str]:
@@ -59,22 +68,42 @@ def passes_without_failed_tests(run: BazelRun, label: str, pattern: str, argumen
     if all(GENERATED_REPORT_TEXT in report.read_bytes() for report in reports):
         return True
     failed_cases = sorted(collect_cases(reports, "failed"))
-    required_cases = collect_cases(run.list_reports(label), "passed")
-    # The project's own value of a variable may make its tests stricter.
-    variables = {name: value for name, value in create_exclusion_variables(failed_cases).items() if not any(name in option for option in run.options)}
+    # A rerun overwrites the reports of the shards that have passed.
+    passed_cases = collect_cases(run.list_reports(label), "passed")
     filter_options = list_filter_options(failed_cases, run.rule_kinds.get(label, ""))
 
-    def rerun_target(options: list[str], added_variables: dict[str, str]) -> set[TestCase] | None:
-        """Returns the passed tests, or None unless the target passes."""
-        rerun = BazelRun(directory, added_variables)
-        rerun.run_command([*arguments, *options, *(f"--test_env={name}" for name in added_variables)], [pattern])
-        has_passed = label in rerun.list_passed_labels() and rerun.tests_by_label[label]
-        return collect_cases(rerun.list_reports(label), "passed") if has_passed else None
+    def rerun_target(options: list[str], variables: dict[str, str]) -> set[TestCase] | None:
+        """Returns the passed and the skipped tests, or None unless the target passes."""
+        # The project's own value of a variable may make its tests stricter.
+        variables = {name: value for name, value in variables.items() if not any(name in option for option in run.options)}
+        rerun = BazelRun(directory, variables)
+        rerun.run_command([*arguments, *options, *(f"--test_env={name}" for name in variables)], [pattern])
+        if label not in rerun.list_passed_labels() or not rerun.tests_by_label[label]:
+            return None
+        return collect_cases(rerun.list_reports(label), "passed") | collect_cases(rerun.list_reports(label), "skipped")
+
+    def passes_in_pytest() -> bool:
+        """The first run may have stopped early, so pytest first lists all tests. The rerun must report each of the others."""
+        listed_cases = rerun_target([], {"PYTEST_ADDOPTS": "--setup-plan"}) or set()
+        failed_names = {case.name for case in failed_cases}
+        other_cases = {case for case in listed_cases if case.name not in failed_names}
+        if not failed_names <= {case.name for case in listed_cases}:
+            return False
+        # pytest fails if it has no test to run.
+        if not other_cases:
+            return True
+        rerun_cases = rerun_target([], {"PYTEST_ADDOPTS": format_pytest_options(failed_cases, other_cases)}) or set()
+        return {case.name for case in other_cases} <= {case.name for case in rerun_cases}
+
+    def passes_with_exclusions() -> bool:
+        cases = rerun_target(filter_options, create_exclusion_variables(failed_cases))
+        # A runner that misreads a filter passes without running a test.
+        runs_tests = not filter_options or any(case.outcome == "passed" for case in cases or ())
+        return cases is not None and passed_cases <= cases and runs_tests
 
     print(f"Running {label} again without its quarantined tests.", flush=True)
-    passed_cases = rerun_target(filter_options, variables)
-    # A runner that misreads a filter passes without running a test.
-    if passed_cases is not None and required_cases <= passed_cases and (passed_cases or not filter_options):
+    is_pytest = any(PYTEST_REPORT_TEXT.search(report.read_bytes()) for report in reports)
+    if passes_in_pytest() if is_pytest else passes_with_exclusions():
         return True
     print(f"Running {label} again with all its tests.", flush=True)
     if rerun_target([], {}) is not None:

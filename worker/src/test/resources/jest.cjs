@@ -6,6 +6,8 @@ const words = process.argv.slice(2);
 const getOption = name => words.find(word => word.startsWith(`--${name}=`))?.slice(name.length + 3);
 const config = fs.existsSync('jest.config.js') ? require(path.resolve('jest.config.js')) : {};
 const processor = getOption('testResultsProcessor') ?? config.testResultsProcessor;
+const hasThreshold = config.coverageThreshold && getOption('coverageThreshold') !== '{}';
+const reporterPaths = (getOption('reporters') ? [getOption('reporters')] : config.reporters ?? []).map(name => path.resolve(name));
 const pattern = new RegExp(getOption('testNamePattern') ?? '', 'i');
 
 function runFile(testFilePath) {
@@ -31,14 +33,20 @@ function runFile(testFilePath) {
 }
 
 if (words.includes('--showConfig')) {
-  console.log(JSON.stringify({globalConfig: {testResultsProcessor: processor && path.resolve(processor)}}, null, 2));
+  console.log(JSON.stringify({globalConfig: {...config, testResultsProcessor: processor && path.resolve(processor)}}, null, 2));
 } else {
   const names = words.includes('--runTestsByPath') ? words.slice(-1) : fs.readdirSync('.').filter(name => name.endsWith('.test.js'));
-  const testResults = names.map(name => runFile(path.resolve(name)));
-  const reporters = (config.reporters ?? []).map(name => new (require(path.resolve(name)))());
-  const success = testResults.every(file => !file.testExecError && file.testResults.every(test => test.status !== 'failed'))
-    && !reporters.some(reporter => reporter.getLastError?.())
-    && !fs.existsSync('__snapshots__/deleted.test.js.snap');
+  const testResults = names.map(name => path.resolve(name)).map(runFile);
+  const statuses = testResults.flatMap(file => file.testResults.map(test => test.status));
+  const summary = {
+    numFailedTests: statuses.filter(status => status === 'failed').length,
+    snapshot: {failure: fs.existsSync('__snapshots__/deleted.test.js.snap')},
+  };
+  const reporters = reporterPaths.map(name => new (require(name))());
+  reporters.forEach(reporter => reporter.onRunComplete?.([], summary));
+  const lacksCoverage = hasThreshold && (statuses.includes('pending') || fs.existsSync('unused.js'));
+  const success = !summary.numFailedTests && !summary.snapshot.failure && !lacksCoverage
+    && testResults.every(file => !file.testExecError) && !reporters.some(reporter => reporter.getLastError?.());
   if (config.globalTeardown) require(path.resolve(config.globalTeardown))();
   const results = processor ? require(path.resolve(processor))({success, testResults}) : {success};
   if (!results.success) process.exitCode = 1;

@@ -89,6 +89,18 @@ class TestQuarantineTest {
     }
 
     @Test
+    void endVoidsThePassOfACommandThatIgnoresTheTargets() {
+        queue.submitChange("head", "t");
+        queue.applyCommand(new Control.QuarantineTest(TEST, UNTIL_MS, "", "admin", List.of("u")));
+        BuildSpec build = queue.fundPath("head");
+        queue.applyCommand(END);
+
+        finishRun(build.findCommandRun(), BuildResult.PASSED, Report.FAILED_TEST);
+
+        assertThat(queue.findVerdict("head")).isNull();
+    }
+
+    @Test
     void targetsAndDigestsNeedRulesVersion6() {
         queue.submitChange("head", "t");
         RunSpec run = queue.fundPath("head").findCommandRun();

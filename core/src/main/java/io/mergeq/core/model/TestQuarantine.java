@@ -39,11 +39,10 @@ public record TestQuarantine(
         return new TestQuarantine(test, reason, actor, untilMs, firstBuild, nextBuild, targets);
     }
 
-    /** Returns false only if {@code results} show that {@code test} did not fail. */
+    /** Returns false only if {@code results} show that {@code test} failed in no target. A command may ignore {@code targets}. */
     boolean mayHaveFailedIn(TestResults results) {
         return !results.listsAllFailures()
-                || results.failedTests().stream()
-                        .anyMatch(failed -> mayDenoteTest(failed.name()) && coversTarget(failed.target()));
+                || results.failedTests().stream().map(FailedTest::name).anyMatch(this::mayDenoteTest);
     }
 
     /** A worker replaces the value of a secret variable in {@code reportedName} with {@code $NAME}. */

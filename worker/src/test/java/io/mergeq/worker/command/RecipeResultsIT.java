@@ -198,14 +198,7 @@ class RecipeResultsIT {
 
     @Test
     void bazelExcusesOnlyQuarantinedFailures() throws Exception {
-        assumeTrue(runShell("command -v bazel") == 0, "bazel is not on PATH");
-        String bazel = readOutput().strip();
-        writeFile("WORKSPACE", "");
-        // By default Bazel's sandbox has an empty /tmp, which hides an installation of Bazel below that directory.
-        writeFile(".bazelrc", """
-                common --noenable_bzlmod --experimental_repository_disable_download
-                test --notest_keep_going --noincompatible_sandbox_hermetic_tmp
-                """);
+        createBazelWorkspace();
         writeFile("rules.bzl", """
                 def write_test(context):
                     context.actions.write(context.outputs.executable, context.attr.script, is_executable = True)
@@ -233,13 +226,6 @@ class RecipeResultsIT {
                 filegroup(name = 'library')
                 filegroup(name = 'invalid', srcs = ['missing.c'])
                 """.replace("MARKER", output + "/has-failed"));
-        // The tools of conda-forge's Bazel run only in their default installation.
-        assertThat(runShell("bazel --batch --output_base='" + output + "/base' info install_base 2>/dev/null"))
-                .isZero();
-        writeProgram(
-                "bazel",
-                "exec '%s' --install_base='%s' --output_base='%s/base' --max_idle_secs=120 \"$@\""
-                        .formatted(bazel, readOutput().strip(), output));
         try {
             assertThat(runRecipe("bazel/build.sh", 3, "//:flaky", "//:library", "//:passing", "//:retried"))
                     .containsExactly(
@@ -274,6 +260,36 @@ class RecipeResultsIT {
                             "FAILED //:stopped [Cart#flaky]",
                             "FAILED //:panic [Cart#flaky]",
                             "PASSED //:unreported [unreported]");
+        } finally {
+            runShell("bazel shutdown");
+        }
+    }
+
+    /** The name of each other test starts with that of the quarantined one, and pytest stops before it. */
+    @Test
+    void bazelRunsEveryOtherTestOfPytest() throws Exception {
+        assumeTrue(runShell("python3 -c 'import pytest, sys; print(sys.executable)'") == 0, "pytest is not installed");
+        String command = "exec " + readOutput().strip() + " -B -m pytest -x -p no:cacheprovider --junitxml=$XML_OUTPUT_FILE";
+        createBazelWorkspace();
+        writeFile("rules.bzl", """
+                def write_test(context):
+                    context.actions.write(context.outputs.executable, '%s ' + context.file.src.short_path, is_executable = True)
+                    return [DefaultInfo(runfiles = context.runfiles([context.file.src]))]
+                pytest_test = rule(write_test, test = True, attrs = {'src': attr.label(allow_single_file = True)})
+                """.formatted(command));
+        writeFile("BUILD", """
+                load('rules.bzl', 'pytest_test')
+                [pytest_test(name = name, src = name + '.py', local = True) for name in ('valid', 'defect', 'single')]
+                """);
+        String flakyTest = "def test_total(): assert False\n";
+        writeFile("single.py", flakyTest);
+        writeFile("valid.py", flakyTest + "def test_total_with_tax(): pass\n");
+        writeFile("defect.py", flakyTest + "def test_total_with_tax(): assert False\ndef test_empty(): pass\n");
+        quarantinedTests = List.of("valid#test_total", "defect#test_total", "single#test_total");
+        try {
+            assertThat(runRecipe("bazel/build.sh", 3, "*"))
+                    .map(line -> line.replaceFirst(" \\[.*", ""))
+                    .containsExactlyInAnyOrder("PASSED //:valid", "FAILED //:defect", "PASSED //:single");
         } finally {
             runShell("bazel shutdown");
         }
@@ -339,6 +355,40 @@ class RecipeResultsIT {
     }
 
     @Test
+    void npmTakesTheCoverageFromARunWithTheQuarantinedTest() throws Exception {
+        Map<String, String> workspaces =
+                Map.of("covered", "'scripts':{'test':'jest'}", "uncovered", "'scripts':{'test':'jest'}");
+        writeJestWorkspaces(workspaces);
+        for (String name : workspaces.keySet()) {
+            writeFile(name + "/jest.config.js", """
+                    module.exports = {
+                      collectCoverage: true, collectCoverageFrom: ['cart.js', 'unused.js'], coverageThreshold: {global: {functions: 100}}};
+                    """);
+            writeFile(name + "/cart.js", "exports.fail = () => { throw new Error(); };");
+            writeFile(name + "/a.test.js", "test('cart is (flaky)', () => require('./cart').fail());");
+        }
+        writeFile("uncovered/unused.js", "exports.add = () => 1;");
+        quarantineJestTests(workspaces);
+
+        assertThat(runRecipe("npm.py build", 1, "*"))
+                .map(line -> line.replaceFirst(" \\[.*", ""))
+                .containsExactly("PASSED covered", "FAILED uncovered");
+    }
+
+    @Test
+    void npmFindsTheConfigurationAfterATestHasChangedTheDirectory() throws Exception {
+        String fields = "'scripts':{'test':'cd tests && jest --runInBand'}";
+        writeJestWorkspaces(Map.of("plain", fields, "strict", fields));
+        writeFile("plain/tests/jest.config.js", "module.exports = {};");
+        writeJestPlugin("strict/tests", "testResultsProcessor: './plugin.js'", "results => ({...results, success: false})");
+        for (String name : List.of("plain", "strict")) {
+            writeFile(name + "/tests/a.test.js", "test('leaves', () => { process.chdir('/'); });");
+        }
+
+        assertThat(runRecipe("npm.py build", 1, "*")).containsExactly("PASSED plain []", "FAILED strict []");
+    }
+
+    @Test
     void npmKeepsTheStatusOfJestIfItsResultsAreUnreadable() throws Exception {
         String damage = "echo [{}] >$MERGEQ_JEST_RESULTS_FILE";
         writeJestWorkspaces(Map.of("cart", "'scripts':{'test':'jest','posttest':'" + damage + "'}"));
@@ -364,6 +414,24 @@ class RecipeResultsIT {
         assertThat(runShell("npm install --package-lock-only")).isZero();
 
         assertThat(runRecipe("npm.py build", 0, "app")).contains("PASSED app []");
+    }
+
+    private void createBazelWorkspace() throws Exception {
+        assumeTrue(runShell("command -v bazel") == 0, "bazel is not on PATH");
+        String bazel = readOutput().strip();
+        writeFile("WORKSPACE", "");
+        // By default Bazel's sandbox has an empty /tmp, which hides an installation of Bazel below that directory.
+        writeFile(".bazelrc", """
+                common --noenable_bzlmod --experimental_repository_disable_download
+                test --notest_keep_going --noincompatible_sandbox_hermetic_tmp
+                """);
+        // The tools of conda-forge's Bazel run only in their default installation.
+        assertThat(runShell("bazel --batch --output_base='" + output + "/base' info install_base 2>/dev/null"))
+                .isZero();
+        writeProgram(
+                "bazel",
+                "exec '%s' --install_base='%s' --output_base='%s/base' --max_idle_secs=120 \"$@\""
+                        .formatted(bazel, readOutput().strip(), output));
     }
 
     private void writeJestPlugin(String workspace, String setting, String plugin) throws IOException {
