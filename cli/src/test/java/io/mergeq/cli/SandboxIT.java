@@ -129,14 +129,11 @@ class SandboxIT {
         // By default, conda-forge's Bazel writes to its own installation.
         Map<String, String> files = new HashMap<>(Map.of(
                 "bin/bazel", "#!/bin/sh\nPATH=${PATH#*:} exec bazel --output_user_root=\"$HOME/bazel\" \"$@\"\n"));
-        for (String path : List.of(
-                "recipe.py",
-                "graph_inputs.py",
-                "junit_reports.py",
-                "bazel/build.sh",
-                "bazel/build_targets.py",
-                "bazel/print_targets.py")) {
-            files.put("recipes/" + path, Files.readString(Path.of("../recipes", path)));
+        try (Stream<Path> paths = Files.walk(Path.of("../recipes"))) {
+            for (Path path : paths.filter(file -> file.toString().matches(".*\\.(py|sh)"))
+                    .toList()) {
+                files.put(Path.of("..").relativize(path).toString(), Files.readString(path));
+            }
         }
         remote.pushToMainline(files);
         remote.createBranch("cold", Map.of("cold", "text\n"));

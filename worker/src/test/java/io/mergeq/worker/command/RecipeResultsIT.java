@@ -269,7 +269,8 @@ class RecipeResultsIT {
     @Test
     void bazelRunsEveryOtherTestOfPytest() throws Exception {
         assumeTrue(runShell("python3 -c 'import pytest, sys; print(sys.executable)'") == 0, "pytest is not installed");
-        String command = "exec " + readOutput().strip() + " -B -m pytest -x -p no:cacheprovider --junitxml=$XML_OUTPUT_FILE";
+        String command =
+                "exec " + readOutput().strip() + " -B -m pytest -x -p no:cacheprovider --junitxml=$XML_OUTPUT_FILE";
         createBazelWorkspace();
         writeFile("rules.bzl", """
                 def write_test(context):
@@ -380,7 +381,8 @@ class RecipeResultsIT {
         String fields = "'scripts':{'test':'cd tests && jest --runInBand'}";
         writeJestWorkspaces(Map.of("plain", fields, "strict", fields));
         writeFile("plain/tests/jest.config.js", "module.exports = {};");
-        writeJestPlugin("strict/tests", "testResultsProcessor: './plugin.js'", "results => ({...results, success: false})");
+        writeJestPlugin(
+                "strict/tests", "testResultsProcessor: './plugin.js'", "results => ({...results, success: false})");
         for (String name : List.of("plain", "strict")) {
             writeFile(name + "/tests/a.test.js", "test('leaves', () => { process.chdir('/'); });");
         }
