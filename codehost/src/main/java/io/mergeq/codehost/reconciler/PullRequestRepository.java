@@ -1,5 +1,7 @@
 package io.mergeq.codehost.reconciler;
 
+import java.util.Optional;
+
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.Verdict;
 import io.mergeq.git.CommitFiles;
@@ -30,6 +32,9 @@ public interface PullRequestRepository {
 
     /** Returns whether the mainline still has the edits of {@code head}, which landed as part of the commit {@code landing}. */
     boolean hasLandedEdits(String head, String landing);
+
+    /** Returns the latest landing on the mainline whose trailers list {@code head}. */
+    Optional<String> findLandingOf(String head);
 
     /** Returns whether {@code commit} is an ancestor of the mainline's present tip. */
     boolean isOnMainline(String commit);

@@ -1,5 +1,7 @@
 package io.mergeq.codehost.reconciler;
 
+import io.mergeq.core.model.BuildId;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Streams;
@@ -44,6 +46,7 @@ final class Reconciler {
     private static final String CONFIRMATION_ACTOR = "the code host";
     private static final int MAX_SEARCHED_VERDICT_COUNT = 1_000;
     private static final int MAX_REFUSED_ENTRY_COUNT = 10_000;
+    private static final long UNKNOWN_MAINLINE_INDEX = -1;
     private static final String ROLLBACK_ACTOR = "a rollback of the git server";
 
     private final RepositoryQueues.Destination destination;
@@ -197,10 +200,14 @@ final class Reconciler {
         }
         return Streams.findLast(queue.listRecentFinalEntries(MAX_SEARCHED_VERDICT_COUNT).stream()
                         .filter(other -> other.isLanded() && other.ownCommits().contains(entry.commit())))
-                .filter(other -> other.verdict() instanceof Verdict.Landed landed
-                        && queue.getRepository()
-                                .hasLandedEdits(entry.commit(), Objects.requireNonNull(landed.commit())))
-                .map(other -> entry.withVerdict(other.verdict()))
+                .map(QueueEntry::verdict)
+                // A restore can lose the record of a landing.
+                .or(() -> queue.getRepository()
+                        .findLandingOf(entry.commit())
+                        .map(commit -> new Verdict.Landed(BuildId.UNKNOWN, UNKNOWN_MAINLINE_INDEX, commit)))
+                .filter(verdict -> verdict instanceof Verdict.Landed landed
+                        && queue.getRepository().hasLandedEdits(entry.commit(), Objects.requireNonNull(landed.commit())))
+                .map(entry::withVerdict)
                 .orElse(entry);
     }
 

@@ -1,5 +1,7 @@
 package io.mergeq.codehost.reconciler;
 
+import java.util.Optional;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
@@ -24,6 +26,7 @@ final class InMemoryRepository implements PullRequestRepository {
     final ListMultimap<String, String> unshownPathsByTip = ArrayListMultimap.create();
 
     final List<CommitFiles.LfsObject> lfsObjects = new ArrayList<>();
+    final Map<String, String> landingsByHead = new HashMap<>();
     final List<String> mainlineCommits = new ArrayList<>();
     final List<String> deletedBranches = new ArrayList<>();
 
@@ -65,6 +68,11 @@ final class InMemoryRepository implements PullRequestRepository {
     @Override
     public boolean hasLandedEdits(String head, String landing) {
         return !reverted;
+    }
+
+    @Override
+    public Optional<String> findLandingOf(String head) {
+        return Optional.ofNullable(landingsByHead.get(head));
     }
 
     @Override

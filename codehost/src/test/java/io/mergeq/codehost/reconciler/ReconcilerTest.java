@@ -744,6 +744,19 @@ class ReconcilerTest {
         assertThat(contained.status.state()).isEqualTo(CommitStatus.State.FAILURE);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pullRequestWhoseLandingARestoreHasLostIsMergedUnlessItWasReverted(boolean reverted) {
+        queue.resolveChange(FIRST, new Verdict.Failed(FailureReason.EMPTY_DIFF, "empty diff", null, null, null));
+        queue.repository.landingsByHead.put(pullRequest.headCommit, "landed");
+        queue.repository.reverted = reverted;
+
+        reconcileAfterFailover(1);
+
+        assertThat(pullRequest.open).isEqualTo(reverted);
+        assertThat(pullRequest.status.description()).startsWith(reverted ? "Failed" : "Landed as landed");
+    }
+
     @Test
     void newLabelSubmitsAContainedPullRequestAgainBecauseItsLandingMayBeReverted() {
         InMemoryCodeHost.State contained = failContainedPullRequest(null);

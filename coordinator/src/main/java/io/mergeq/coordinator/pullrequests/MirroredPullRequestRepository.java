@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.pullrequests;
 
+import io.mergeq.git.SquashedMessage;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
@@ -125,6 +127,22 @@ public final class MirroredPullRequestRepository implements PullRequestRepositor
             String tip = mirror.fetchMainline();
             return mirror.tryFetchCommits(List.of(head, landing))
                     && new ContainedEdits(mirror).hasEdits(tip, head, landing);
+        });
+    }
+
+    @Override
+    public Optional<String> findLandingOf(String head) {
+        return runTask(() -> {
+            String tip = mirror.fetchMainline();
+            if (!mirror.tryFetchCommits(List.of(head))) {
+                return Optional.empty();
+            }
+            String pattern = "^" + SquashedMessage.COMMIT_PREFIX + head + "$";
+            return mirror.getGit()
+                    .runCommand("rev-list", "-1", "--first-parent", "--grep=" + pattern, tip, "^" + head)
+                    .output()
+                    .lines()
+                    .findFirst();
         });
     }
 

@@ -56,6 +56,11 @@ record ShadowScenario(GiteaServer server, Deployment deployment) {
         assertThatThrownBy(deployment::disconnectHost)
                 .hasMessageFindingMatch("CONFIGURED +the label land is deleted")
                 .hasMessageFindingMatch("MISSING +the branch protection, labels, webhooks and permissions");
+
+        // The protections remain without a record, as for a new directory into which a backup is restored.
+        deployment.connectHost();
+        assertThatThrownBy(deployment::disconnectHost)
+                .hasMessageFindingMatch("MISSING +the branch protection, labels, webhooks and permissions");
     }
 
     private String runShadowReport() {
