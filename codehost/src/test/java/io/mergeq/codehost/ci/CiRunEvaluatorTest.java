@@ -185,6 +185,8 @@ class CiRunEvaluatorTest {
             error   | The build of this commit was aborted             | CANCELLED
             error   | Something is wrong with the build of this commit | CANCELLED
             error   | Build done.                                      | CANCELLED
+            error   | Build #12 failed in 3 sec                        | FAILED
+            error   | Failed to provision agent                        | CANCELLED
             """)
     void statusesOfJenkinsAndBuildbotAreParsed(String state, String description, CheckState expected) {
         assertThat(CheckState.parseCommitStatus(state, description)).isEqualTo(expected);

@@ -120,7 +120,7 @@ final class BranchPusher implements CiStep {
         inventory.observeQueueCount(state.queueCount());
         boolean needsRemote = !state.runs().isEmpty() || state.hasChanges();
         if (!needsRemote) {
-            outages.recordProgress();
+            outages.recordIdle();
         }
         if (!state.usesTeamCi() && state.ledger().adoption() != CiLedger.Adoption.DONE) {
             return IDLE;

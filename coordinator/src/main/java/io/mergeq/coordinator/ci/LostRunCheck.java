@@ -1,7 +1,6 @@
 package io.mergeq.coordinator.ci;
 
 import io.mergeq.api.HealthProblem;
-import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CodeHosts;
 import io.mergeq.config.RepositoryCatalog;
 import io.mergeq.config.RepositoryConfig;
@@ -133,7 +132,7 @@ public final class LostRunCheck {
             return reader.listOpenBranches(repository).stream()
                     .findFirst()
                     .map(branch -> "that of " + branch + " has not ended");
-        } catch (IOException | CodeHostException e) {
+        } catch (IOException | RuntimeException e) {
             return Optional.of("they cannot be read: " + e.getMessage());
         }
     }

@@ -22,7 +22,9 @@ final class PushMonitor implements CiStep {
     /** When the pusher began the work that it has not completed since, or {@link #IDLE}. */
     private volatile long blockedSinceMs = IDLE;
 
-    /** At least twice the duration of the latest completed work, or a slow merge would always lose its run. */
+    private long lastAttemptAtMs;
+
+    /** At least twice the duration of the latest successful attempt, or a slow merge would always lose its run. */
     private volatile long delayMs;
 
     /** The attempt after a failed push waits for {@code pushIntervalMs}. */
@@ -38,18 +40,24 @@ final class PushMonitor implements CiStep {
         changeListener = listener;
     }
 
-    /** Records that the pusher needs the remote. Only the pusher calls it, like {@link #recordProgress}. */
+    /** Records that the pusher needs the remote. Only the pusher calls the methods that record. */
     void recordAttempt() {
+        lastAttemptAtMs = clockMs.getAsLong();
         if (blockedSinceMs == IDLE) {
-            blockedSinceMs = clockMs.getAsLong();
+            blockedSinceMs = lastAttemptAtMs;
             changeListener.run();
         }
     }
 
-    /** Records that the pusher has completed its work, or has none. */
+    /** Records that the latest attempt has succeeded. */
     void recordProgress() {
+        delayMs = Math.max(minDelayMs, 2 * (clockMs.getAsLong() - lastAttemptAtMs));
+        recordIdle();
+    }
+
+    /** Records that the pusher has no work. */
+    void recordIdle() {
         if (blockedSinceMs != IDLE) {
-            delayMs = Math.max(minDelayMs, 2 * (clockMs.getAsLong() - blockedSinceMs));
             blockedSinceMs = IDLE;
             changeListener.run();
         }

@@ -44,6 +44,19 @@ class LostRunCheckTest {
         assertThat(runCheck("/tools")).isTrue();
     }
 
+    @Test
+    void uncheckedErrorOfTheReaderIsReported() {
+        LostRunCheck failingCheck =
+                new LostRunCheck(() -> List.of(createConfig("/tools")), LostRunCheckTest::createConfig, repository -> {
+                    throw new IllegalStateException("unreadable key");
+                });
+
+        failingCheck.runCheck(Optional.of(new LostRunCheck.Epoch(EPOCH, List.of())));
+
+        assertThat(failingCheck.findProblem().orElseThrow()).contains("/tools", "unreadable key");
+        assertThat(failingCheck.isCleared(EPOCH)).isFalse();
+    }
+
     private boolean runCheck(String adoptingRepository) {
         check.runCheck(Optional.of(new LostRunCheck.Epoch(EPOCH, List.of(adoptingRepository))));
         return check.isCleared(EPOCH);
