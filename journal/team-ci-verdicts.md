@@ -57,3 +57,17 @@ The delay is at least twice the latest completed step, or a slow merge would los
 ## What remains
 - A workflow that the host creates only after all others of its push have ended is missed. No host announces their number.
 - On GitHub, a rerun between two reads hides a failure if the rollup omits earlier attempts. That was not checked on GitHub.
+
+## Proposed fixes that were not built
+
+Each was rejected by argument alone; none was tried. The bugs are open.
+
+| Bug | Proposal | Objection |
+| --- | --- | --- |
+| `restored-host-exceeds-ci-budget` | Keep the slots of a push in doubt | The next leader sees the same log and refs as after a push that never arrived. Each failover during a push would keep slots until an administrator releases them |
+| `ci-lost-runners-count-as-failures` | Fund a third run beside the second | A run and its hedge are lost together, so a third failure is independent only as a third round, which every defect would pay |
+| `empty-approval-without-webhook` | Count a stacked approval only if mergeq saw a diff at that time | It sees none for an unlabelled child during a failover or with `--no-webhooks`, so those would all need a second approval |
+| `private-app-status-unpinned` | A status of an unknown App is unmet | No API gives the account of a private App's id. Every repository whose required status comes from one would stop |
+| `gitea-writer-pushes-fence-and-runs` | Discard a run whose branch has moved | Results are read for the recorded commit, so a move changes no verdict. The writer's own run is not charged either way |
+| `release-branch-unprotected` | Admit nothing until the protection is verified | Queues of unprotected branches that work today would stop at the upgrade |
+| `ci-staged-pipeline-keeps-slot` | `connect` refuses without a statement of how runs end | Every existing `connect` command without these options would fail. The failure now counts at once, and `ci_run_stuck` names the option |
