@@ -24,8 +24,9 @@ public enum CheckState {
             Pattern.compile("\\b(pending|queued?|scheduled|waiting)\\b", Pattern.CASE_INSENSITIVE);
 
     /** Jenkins posts {@code error} for a failed step, and Buildbot for a cancellation or an exception of its own. */
-    private static final Pattern FAILURE_DESCRIPTION =
-            Pattern.compile("\\b((build|tests?)( #?\\d+)? failed|test failures|failure building|unstable|cannot be built)\\b", Pattern.CASE_INSENSITIVE);
+    private static final Pattern FAILURE_DESCRIPTION = Pattern.compile(
+            "\\b((build|tests?)( #?\\d+)? failed|test failures|failure building|unstable|cannot be built)\\b",
+            Pattern.CASE_INSENSITIVE);
 
     private static final Pattern UNTESTED_DESCRIPTION = Pattern.compile(
             "\\b(aborted|cancell?ed|interrupted|skipped|not built|failed to start)\\b", Pattern.CASE_INSENSITIVE);

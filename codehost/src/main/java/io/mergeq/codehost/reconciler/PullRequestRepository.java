@@ -1,13 +1,12 @@
 package io.mergeq.codehost.reconciler;
 
-import java.util.Optional;
-
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.Verdict;
 import io.mergeq.git.CommitFiles;
 import io.mergeq.git.GitChange;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** The git repository, as the reconciler uses it. Methods are thread-safe, block, and throw a {@link CodeHostException} if git fails. */

@@ -1,7 +1,5 @@
 package io.mergeq.codehost.reconciler;
 
-import io.mergeq.core.model.BuildId;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Streams;
@@ -11,6 +9,7 @@ import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.reconciler.PullRequestQueue.Answer;
 import io.mergeq.codehost.reconciler.PullRequestRepository.LandingStatus;
 import io.mergeq.config.CodeHostConfig;
+import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.Verdict;
 import io.mergeq.git.CommitFiles;
@@ -206,7 +205,8 @@ final class Reconciler {
                         .findLandingOf(entry.commit())
                         .map(commit -> new Verdict.Landed(BuildId.UNKNOWN, UNKNOWN_MAINLINE_INDEX, commit)))
                 .filter(verdict -> verdict instanceof Verdict.Landed landed
-                        && queue.getRepository().hasLandedEdits(entry.commit(), Objects.requireNonNull(landed.commit())))
+                        && queue.getRepository()
+                                .hasLandedEdits(entry.commit(), Objects.requireNonNull(landed.commit())))
                 .map(entry::withVerdict)
                 .orElse(entry);
     }

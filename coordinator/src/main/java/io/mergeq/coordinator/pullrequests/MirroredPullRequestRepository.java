@@ -1,7 +1,5 @@
 package io.mergeq.coordinator.pullrequests;
 
-import io.mergeq.git.SquashedMessage;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
@@ -21,6 +19,7 @@ import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitTask;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.SquashedMessage;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
