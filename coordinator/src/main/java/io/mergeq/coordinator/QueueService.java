@@ -115,6 +115,11 @@ public interface QueueService {
     /** Returns this node's own view of the cluster, without contacting other nodes. */
     ReplicationStatus getNodeStatus();
 
+    /** See {@link io.mergeq.replication.ReplicatedLog#getEpoch}. It does not block. */
+    default long getLogEpoch() {
+        return 0;
+    }
+
     /** Returns false if the cluster has never been restored or recovered, without reading its state. */
     default boolean hasPredecessor() {
         return true;

@@ -101,6 +101,11 @@ public class ScopedQueueService implements QueueService {
     }
 
     @Override
+    public long getLogEpoch() {
+        return cluster.getLogEpoch();
+    }
+
+    @Override
     public boolean hasPredecessor() {
         return cluster.hasPredecessor();
     }

@@ -331,6 +331,29 @@ class FencedQueuesTest {
         }
     }
 
+    @Test
+    void newClusterAnswersSubmissionsAndWaitsForTheTakeoverOfItsPredecessorsFence() throws IOException {
+        advanceFence(main, 1);
+        ClusterDefinition successor = ClusterDefinition.createOnFreePorts(1, 1);
+        CoordinatorConfig newConfig = successor
+                .createCoordinatorConfig(0, directory.resolve("new"))
+                .withRepository(RepositoryConfig.of(main.getUrl()));
+        client = new QueueClient(successor.createClientConfig(), TIMEOUT);
+        FenceTakeover takeover = new FenceTakeover(newConfig, RepositoryConfig.of(main.getUrl()));
+
+        try (CoordinatorNode unused = CoordinatorNode.start(newConfig)) {
+            await().atMost(TIMEOUT).until(() -> readRemoteError("default").contains("another cluster"));
+            assertThat(readMainline("default").orElseThrow().commit()).isNotNull();
+            client.submitBranch(new BranchSubmitRequest("in-main", "in-main"));
+            assertThat(takeover.listForeignFences()).containsExactly(RemoteRefs.FENCE_REF);
+
+            takeover.releaseForeignFences(InstantSource.system());
+
+            assertThat(takeover.listForeignFences()).isEmpty();
+            await().atMost(TIMEOUT).until(() -> readRemoteError("default").isEmpty());
+        }
+    }
+
     private CoordinatorNode startRestoredNode(Path backup) throws IOException {
         CoordinatorConfig restoredConfig = config.withDataDirectory(directory.resolve("restored"));
         try (RestoredQueue queue = RestoredQueue.loadBackup(backup, restoredConfig)) {

@@ -1,6 +1,6 @@
 package io.mergeq.git;
 
-/** Neither the mirror nor the remote has a submitted commit. Another coordinator or the author may push it again. */
+/** A commit that a change needs is missing. Another coordinator, an operator or the author may push it again. */
 public final class MissingCommitException extends GitException {
     private static final long serialVersionUID = 1L;
 

@@ -8,6 +8,7 @@ import io.mergeq.api.MainlineStatus.RollbackAction;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.QueueOption;
+import io.mergeq.git.landing.RemoteRefs;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -45,12 +46,19 @@ public final class RollbackCommand extends AbstractControlCommand {
         MainlineStatus.Rollback rollback = findRollback(queue)
                 .orElseThrow(
                         () -> new ApiException(ErrorCode.INVALID_REQUEST, "the remote has no unresolved rollback"));
+        if (decision.pushes && hasNoBranch(rollback)) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "the queue's branch does not exist; push it again, also at an older commit, and then repeat this command");
+        }
         queue = client.getControls()
                 .resolveRollback(
                         rollback.remoteCommit(),
                         Objects.requireNonNull(queue.mainline()).commit(),
                         decision.acceptsLoss && !decision.pushes ? RollbackAction.ACCEPT_LOSS : RollbackAction.PUSH);
-        for (int count = 0; count < MAX_POLL_COUNT && (!isComplete(queue) || hasRollbackProblem(queue)); count++) {
+        for (int count = 0;
+                count < MAX_POLL_COUNT && !hasNoBranch(rollback) && (!isComplete(queue) || hasRollbackProblem(queue));
+                count++) {
             Optional<String> error = findRemoteError(queue);
             if (error.isPresent() && !error.equals(earlierError)) {
                 break;
@@ -63,7 +71,12 @@ public final class RollbackCommand extends AbstractControlCommand {
 
     @Override
     boolean isComplete(QueueSummary queue) {
-        return findRollback(queue).isEmpty();
+        // Without a branch there is nothing to follow, and the decision allows the removal of the queue.
+        return findRollback(queue).filter(rollback -> !hasNoBranch(rollback)).isEmpty();
+    }
+
+    private static boolean hasNoBranch(MainlineStatus.Rollback rollback) {
+        return rollback.remoteCommit().equals(RemoteRefs.NO_COMMIT);
     }
 
     private static Optional<MainlineStatus.Rollback> findRollback(QueueSummary queue) {

@@ -24,6 +24,7 @@ import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.LandingConfig;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.Token;
+import io.mergeq.coordinator.FenceTakeover;
 import io.mergeq.coordinator.pullrequests.GitCredentialRefresher;
 import io.mergeq.coordinator.pullrequests.RepositoryComparison;
 import io.mergeq.git.Git;
@@ -34,6 +35,7 @@ import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -79,6 +81,11 @@ public final class ConnectCommand implements Callable<Integer> {
             description = "Only report what is missing, and modify nothing. A connected CI builds the mainline once.")
     private boolean checksOnly;
 
+    @Option(
+            names = "--take-over",
+            description = "Take the repository from any other cluster that has landed in it. Stop that cluster first.")
+    private boolean takesOver;
+
     @Mixin
     private OutputOptions output = new OutputOptions();
 
@@ -105,6 +112,9 @@ public final class ConnectCommand implements Callable<Integer> {
                 return checkCi(directory, coordinator, repository, queues.orElse(List.of()), requirements)
                         .printReport(output);
             }
+            if (satisfied && !repository.isShadow()) {
+                handleForeignFences(new FenceTakeover(coordinator, repository));
+            }
             if (satisfied && !checksOnly) {
                 new CiCheckRecorder(selected).recordAddedChecks(stored, repository, queues);
             }
@@ -117,6 +127,29 @@ public final class ConnectCommand implements Callable<Integer> {
                                     : saveFurtherConnection(selected, repository, queues))
                     : new SetupReport(requirements, false, satisfied ? "The repository is ready." : describeNextStep());
             return report.printReport(output);
+        }
+    }
+
+    /** Another cluster's fence is no unmet requirement, because a restore of that cluster's backup follows the connection. */
+    private void handleForeignFences(FenceTakeover takeover) {
+        boolean releasesFences = takesOver && !checksOnly;
+        try {
+            for (String ref : releasesFences
+                    ? takeover.releaseForeignFences(InstantSource.system())
+                    : takeover.listForeignFences()) {
+                output.getErrorWriter()
+                        .println(
+                                releasesFences
+                                        ? "Released the fence " + ref + " of another cluster."
+                                        : "warning: another cluster owns " + ref
+                                                + ", so this one lands nothing on its branch. Restore that"
+                                                + " cluster's backup, or stop it and repeat this command with --take-over.");
+            }
+        } catch (IOException | CodeHostException e) {
+            // This machine need not reach the git remote, and the coordinators report a foreign fence too.
+            if (releasesFences) {
+                throw new CommandException(ExitStatus.UNAVAILABLE, "cannot release the fences: " + e.getMessage(), e);
+            }
         }
     }
 

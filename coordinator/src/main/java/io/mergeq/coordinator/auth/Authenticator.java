@@ -120,7 +120,8 @@ public final class Authenticator {
 
     /** Returns the token of a session for {@code identity}, which the caller has verified and the users file need not list. */
     public String issueSession(Identity identity, OAuthClient.@Nullable Grant grant, Duration lifetime) {
-        return cipher.encryptSession(new Session(identity, null, grant, clock.millis() + lifetime.toMillis()));
+        return cipher.encryptSession(
+                new Session(identity, null, grant, clock.millis() + lifetime.toMillis(), revocations.getEpoch()));
     }
 
     /** Returns the token of a session for the user of {@code token}. A session yields itself, so it cannot be prolonged. */
@@ -132,7 +133,8 @@ public final class Authenticator {
                         identity,
                         new Token(token).computeHash().hex(),
                         null,
-                        clock.millis() + SESSION_LIFETIME.toMillis()));
+                        clock.millis() + SESSION_LIFETIME.toMillis(),
+                        revocations.getEpoch()));
     }
 
     /** Retries during an election, because a browser discards the token at once and cannot repeat the request. */
@@ -170,6 +172,10 @@ public final class Authenticator {
         Session session = decryptSession(token);
         if (revocations.isRevoked(SessionCipher.getSessionId(token))) {
             throw new ApiException(ErrorCode.UNAUTHENTICATED, "the session was signed out; sign in again");
+        }
+        if (session.epoch() != null && session.epoch() < revocations.getEpoch()) {
+            throw new ApiException(
+                    ErrorCode.UNAUTHENTICATED, "a recovery of the cluster has ended the session; sign in again");
         }
         if (session.grant() != null) {
             return hostSessions.identifyUser(session.grant());

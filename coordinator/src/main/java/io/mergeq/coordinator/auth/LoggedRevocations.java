@@ -81,6 +81,11 @@ public final class LoggedRevocations implements SessionRevocations, AutoCloseabl
     }
 
     @Override
+    public long getEpoch() {
+        return service.getLogEpoch();
+    }
+
+    @Override
     public void close() {
         importThread.shutdownNow();
     }

@@ -38,9 +38,14 @@ final class SessionCipher {
      *
      * @param tokenHash the hash of the permanent token that started the session, which ends when that token is revoked
      * @param grant reads the user's rights on the code host; null for a permanent token, and in sessions of release 0.4
+     * @param epoch the {@link SessionRevocations#getEpoch} at its start; null in sessions of releases up to 0.6
      */
     record Session(
-            Identity identity, @Nullable String tokenHash, OAuthClient.@Nullable Grant grant, long expiresAtMs) {}
+            Identity identity,
+            @Nullable String tokenHash,
+            OAuthClient.@Nullable Grant grant,
+            long expiresAtMs,
+            @Nullable Long epoch) {}
 
     /** Sessions of one {@code scope} are invalid in another. */
     SessionCipher(Token peerToken, String scope) {

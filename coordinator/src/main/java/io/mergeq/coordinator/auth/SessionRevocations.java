@@ -11,4 +11,7 @@ public interface SessionRevocations {
     boolean awaitCurrentState(Duration timeout);
 
     boolean isRevoked(String sessionId);
+
+    /** Returns a number that rises whenever revocations may have been lost. */
+    long getEpoch();
 }

@@ -7,14 +7,31 @@ import io.mergeq.core.model.BuildReport;
 import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.LandingIntent;
 import io.mergeq.core.model.MainlineRollback;
+import io.mergeq.core.model.QueueMode;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Ends the work of a queue without its remote, on an operator's word that no landing or run there matters any more. */
 public final class QueueEnding {
     private QueueEnding() {}
+
+    /** Returns why the work of {@code queue} must end on its remote: that remote answers, and a push or a run there may be in progress. */
+    public static Optional<String> findObstacle(QueueView queue) {
+        boolean needsRemote = queue.getMainline().getIntent() != null
+                || !queue.getLedger().listCiRuns().isEmpty()
+                || (queue.countPendingAndHeldChanges() > 0
+                        && queue.getMainline().getMode() == QueueMode.GIT
+                        && queue.getControls().fenceEpoch()
+                                != queue.getCluster().getEpoch());
+        return needsRemote && queue.getMainline().getRemoteError() == null
+                ? Optional.of("the remote of queue " + queue.getName()
+                        + " shows no error, and a landing or a CI run may be in progress there; pause the queue, cancel its changes,"
+                        + " and remove it once its runs have ended")
+                : Optional.empty();
+    }
 
     /** Returns the commands that end the intent, the rollback and the changes of {@code queue}, and its runs on the team's CI. */
     public static List<Command> createCommands(QueueView queue, String actor) {

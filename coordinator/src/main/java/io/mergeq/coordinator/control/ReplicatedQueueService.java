@@ -141,6 +141,11 @@ final class ReplicatedQueueService implements QueueService {
     }
 
     @Override
+    public long getLogEpoch() {
+        return log.getEpoch();
+    }
+
+    @Override
     public boolean hasPredecessor() {
         return log.getEpoch() != 0;
     }

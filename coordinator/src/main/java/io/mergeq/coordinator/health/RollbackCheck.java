@@ -4,6 +4,7 @@ import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.MainlineRollback;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.state.MainlineView;
+import io.mergeq.git.landing.RemoteRefs;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,12 +17,22 @@ public final class RollbackCheck {
     public static Optional<String> findProblem(MainlineView mainline, QueueName queue) {
         String command = queue.equals(QueueName.DEFAULT) ? "mergeq rollback" : "mergeq rollback --queue " + queue;
         return Optional.ofNullable(mainline.getRollbacks().openRollback())
-                .map(rollback -> "nothing lands, because "
-                        + (rollback.newBranch() == null
-                                ? "the git remote has moved back"
-                                : "the git remote's default branch is now " + rollback.newBranch())
-                        + ": it is at " + rollback.remoteCommit() + " instead of " + mainline.getCommit() + "; "
-                        + describeRemedy(rollback, command) + describeLoss(rollback));
+                .map(rollback -> rollback.remoteCommit().equals(RemoteRefs.NO_COMMIT)
+                        ? describeDeletedBranch(rollback, command)
+                        : "nothing lands, because "
+                                + (rollback.newBranch() == null
+                                        ? "the git remote has moved back"
+                                        : "the git remote's default branch is now " + rollback.newBranch())
+                                + ": it is at " + rollback.remoteCommit() + " instead of " + mainline.getCommit() + "; "
+                                + describeRemedy(rollback, command) + describeLoss(rollback));
+    }
+
+    private static String describeDeletedBranch(MainlineRollback rollback, String command) {
+        return "nothing lands, because the queue's branch was deleted before its last landing could be confirmed; push the branch again, or "
+                + (rollback.action() == MainlineRollback.Action.ACCEPT_LOSS
+                        ? ""
+                        : "run '" + command + " --accept-loss' and ")
+                + "remove the queue" + describeLoss(rollback);
     }
 
     private static String describeRemedy(MainlineRollback rollback, String command) {

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.http;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ConfirmationRequest;
@@ -24,6 +25,8 @@ import java.util.Set;
 
 /** Confirms the changes that a restore or a recovery has held. */
 record ConfirmationRoutes(QueueAccess access, QueueDirectory queues) {
+    private static final int MAX_NAMED_CHANGES = 100;
+
     void registerRoutes(ApiRouter router) {
         router.addPost("/v1/change-confirmations", this::confirmChanges, "queue");
     }
@@ -56,6 +59,15 @@ record ConfirmationRoutes(QueueAccess access, QueueDirectory queues) {
             idsByQueue.forEach((queue, ids) ->
                     confirmedIds.addAll(createConfirmer(queue, call).confirmChanges(ids)));
         }
+        // A client of release 0.6 would report success, because it ignores the field skipped.
+        if (!skippedIds.isEmpty() && call.isFromOldClient()) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "confirmed " + confirmedIds.size() + " changes, but " + skippedIds.size()
+                            + " stay held because their branches have moved,"
+                            + " are deleted or cannot be read; confirm or cancel them by id: "
+                            + Iterables.limit(skippedIds, MAX_NAMED_CHANGES));
+        }
         return new ConfirmationRequest.Response(
                 Lists.transform(confirmedIds, ChangeId::value),
                 skippedIds.isEmpty()
@@ -68,12 +80,13 @@ record ConfirmationRoutes(QueueAccess access, QueueDirectory queues) {
      * so nothing else cancels the change again. A repository that does not answer leaves the same doubt.
      */
     private List<ChangeId> findMovedBranches(QueueAccess.Grant queue, List<Submission> changes) {
-        Optional<QueueServices> services = changes.isEmpty() ? Optional.empty() : queues.findServices(queue.getName());
         try {
+            Optional<QueueServices> services =
+                    changes.isEmpty() ? Optional.empty() : queues.findServices(queue.getName());
             return services.isEmpty()
                     ? List.of()
                     : MovedBranches.findChanges(services.get().getMirror(), AcceptedBranch.fromSubmissions(changes));
-        } catch (GitException e) {
+        } catch (GitException | ApiException e) {
             return Lists.transform(changes, change -> change.spec().id());
         }
     }

@@ -173,17 +173,25 @@ record QueueSettingsRoutes(
             return List.of();
         }
         String actor = call.getUserName();
-        return service.readState(view -> view.getControlVersion() != version
-                        ? Optional.<List<Command>>empty()
-                        : Optional.of(view.getCluster().getQueues().stream()
-                                .filter(queue -> name.equals(queue.getName())
-                                        || name.equals(queue.getSettings().parent()))
-                                .flatMap(queue -> QueueEnding.createCommands(queue, actor).stream())
-                                .toList()))
-                .join()
-                .orElseThrow(() -> new ApiException(
-                        ErrorCode.STALE_CONTROL,
-                        "another control has followed control_version " + version + "; repeat the command"));
+        return service.readState(view -> {
+                    if (view.getControlVersion() != version) {
+                        throw new ApiException(
+                                ErrorCode.STALE_CONTROL,
+                                "another control has followed control_version " + version + "; repeat the command");
+                    }
+                    List<Command> commands = new ArrayList<>();
+                    for (QueueView queue : view.getCluster().getQueues()) {
+                        if (name.equals(queue.getName())
+                                || name.equals(queue.getSettings().parent())) {
+                            QueueEnding.findObstacle(queue).ifPresent(obstacle -> {
+                                throw new ApiException(ErrorCode.UNAVAILABLE, obstacle);
+                            });
+                            commands.addAll(QueueEnding.createCommands(queue, actor));
+                        }
+                    }
+                    return commands;
+                })
+                .join();
     }
 
     /** Settings spend the cluster's budget and run commands on its machines, so the rights to one repository do not suffice. */

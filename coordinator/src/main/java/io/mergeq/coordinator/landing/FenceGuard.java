@@ -73,10 +73,12 @@ public final class FenceGuard implements LandingGuard {
         }
         if (!isStateChecked) {
             FenceStatus status = classifyFence(readFence());
-            if (status.isNewerThanState() || status == FenceStatus.FOREIGN) {
+            // Submissions wait for a new queue's first commit, so a foreign fence stops it only after that.
+            boolean hasCommit = readState().commit() != null;
+            if (status.isNewerThanState() || (status == FenceStatus.FOREIGN && hasCommit)) {
                 requireAllowedStatus(status);
             }
-            isStateChecked = true;
+            isStateChecked = status != FenceStatus.FOREIGN;
         }
         String unprovenFence = claimRequest.get();
         if (epoch == claimedEpoch && unprovenFence == null) {

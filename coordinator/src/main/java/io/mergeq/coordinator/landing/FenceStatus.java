@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.landing;
 
+import io.mergeq.git.QueueRefs;
 import java.util.Optional;
 
 /** How one value of the fence relates to the state of this cluster. */
@@ -29,7 +30,10 @@ public enum FenceStatus {
     /** Returns how an operator gives {@code fenceRef} of another cluster to this one. */
     public static String describeTakeover(String fenceRef) {
         return "stop that cluster and push any commit to that ref, as with 'git push --force origin HEAD:" + fenceRef
-                + "'";
+                + "'"
+                + (fenceRef.startsWith(QueueRefs.BRANCH_PREFIX)
+                        ? ". If a code host protects that branch, run 'mergeq connect --take-over' instead"
+                        : "");
     }
 
     /** Returns the cause and the remedy if this cluster must not act while {@code fenceRef} has this status. */

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.landing;
 
+import com.google.common.collect.Maps;
 import io.mergeq.config.LandingConfig;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
@@ -42,10 +43,18 @@ public final class ForeignFences {
         List<String> refs = new ArrayList<>();
         branches.forEach(branch -> refs.addAll(listFenceRefs(branch, listing.isDefaultBranch(branch))));
         return readFences(mirror, listing, refs).entrySet().stream()
-                .filter(entry -> Stream.ofNullable(entry.getValue().owner())
-                        .anyMatch(owner -> !QueueLineage.isOfCluster(owner, clusterLineage)))
+                .filter(entry -> isForeign(entry.getValue(), clusterLineage))
                 .findFirst()
                 .map(Map.Entry::getKey);
+    }
+
+    /** Like {@link #readAllFences}, for those of other clusters. */
+    public static SortedMap<String, Fence> readForeignFences(Mirror mirror, String clusterLineage) throws GitException {
+        return Maps.filterValues(readAllFences(mirror), fence -> isForeign(fence, clusterLineage));
+    }
+
+    private static boolean isForeign(Fence fence, String clusterLineage) {
+        return fence.owner() != null && !QueueLineage.isOfCluster(fence.owner(), clusterLineage);
     }
 
     /** Returns the fences of all branches of the remote, by their refs. */
@@ -77,7 +86,10 @@ public final class ForeignFences {
             throws GitException {
         Map<String, String> commitsByRef = new TreeMap<>(listing.commitsByRef());
         commitsByRef.keySet().retainAll(Set.copyOf(refs));
-        mirror.fetchFences(commitsByRef.values());
+        // The usual fetch includes the mainline, which an empty mirror would have to clone.
+        if (!mirror.containsCommits(commitsByRef.values())) {
+            mirror.fetchRefs(List.copyOf(commitsByRef.values())).requireSuccess();
+        }
         SortedMap<String, Fence> fences = new TreeMap<>();
         for (Map.Entry<String, String> entry : commitsByRef.entrySet()) {
             fences.put(entry.getKey(), Fence.readFence(mirror, entry.getValue()));

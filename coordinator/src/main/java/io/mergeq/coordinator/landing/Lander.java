@@ -142,9 +142,16 @@ public final class Lander {
             LandingIntent intent = state.intent();
             return intent != null ? finishIntent(intent, state) : prepareLanding(state);
         } catch (IOException | RuntimeException e) {
-            reportRemoteError(state, LandingDiagnosis.describeError(e));
+            reportRemoteError(state, LandingDiagnosis.describeError(e) + describeRemoval(state));
             return StepResult.BACK_OFF;
         }
+    }
+
+    /** An intent cannot end without the remote, and its members cannot be cancelled. */
+    private static String describeRemoval(LandingState state) {
+        return state.intent() == null || state.queue().equals(QueueName.DEFAULT)
+                ? ""
+                : "; if the repository is gone for good, run 'mergeq queue remove " + state.queue() + " --force'";
     }
 
     /**

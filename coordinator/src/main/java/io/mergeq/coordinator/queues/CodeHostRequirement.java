@@ -46,7 +46,7 @@ final class CodeHostRequirement {
                     settings.repository() + " has had a file in " + RepositoryCatalog.DIRECTORY_NAME
                             + "/, but " + node.config().nodeId()
                             + " has no valid file with that url; restore the file. If the"
-                            + " repository has moved, cancel the queue's changes, remove the queue, and add it with the new URL");
+                            + " repository has moved, run 'mergeq queue remove --force' on the queue, which cancels its changes, and add it with the new URL");
         }
     }
 

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -209,6 +210,19 @@ final class ManagedQueue {
             } catch (IOException e) {
                 LOGGER.warn("The services of queue {} did not stop cleanly", summary.name(), e);
             }
+        }
+    }
+
+    /** Like {@link #stopServices}, after the removal of the queue. Services that have not started have left no pins. */
+    void stopRemovedQueue() {
+        QueueServices started = services;
+        stopServices();
+        try {
+            if (started != null) {
+                started.deletePins(summary.settings());
+            }
+        } catch (IOException | CompletionException e) {
+            LOGGER.warn("The pins of the removed queue {} stay on the remote: {}", summary.name(), e.getMessage());
         }
     }
 

@@ -126,7 +126,10 @@ final class QueueRegistry {
                 && !outdatedRepositoryIds.contains(known.settings().repository())) {
             return false;
         }
-        stops.addQueueStop(known.settings().repository(), known.name(), queue::stopServices);
+        stops.addQueueStop(
+                known.settings().repository(),
+                known.name(),
+                current == null ? queue::stopRemovedQueue : queue::stopServices);
         if (current == null) {
             stops.addAction(
                     known.settings().repository(), () -> node.directories().deleteQueue(known.settings()));

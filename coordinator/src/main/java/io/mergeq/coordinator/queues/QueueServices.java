@@ -38,11 +38,17 @@ import io.mergeq.coordinator.targets.TargetCacheUpdater;
 import io.mergeq.coordinator.tasks.TaskGroup;
 import io.mergeq.core.model.FinalChange;
 import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.QueueSettings;
+import io.mergeq.core.state.QueueView;
+import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.QueueRefs;
+import io.mergeq.git.landing.FenceOwner;
 import io.mergeq.git.landing.JobFile;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
+import io.mergeq.git.landing.RemoteRefs;
+import io.mergeq.git.submission.CommitPins;
 import io.mergeq.git.targets.TargetAnalyzer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -228,6 +234,29 @@ public final class QueueServices implements Closeable {
         service.revokeAccess();
         tasks.close();
         resources.close();
+    }
+
+    /** Follows the removal of the queue with {@code settings}, and {@link #close}. The pins of a cancelled change may keep a secret reachable. */
+    void deletePins(QueueSettings settings) throws GitException {
+        // Pull requests have no pins.
+        if (!node.cluster().getNodeStatus().isLeader() || config.codeHost().isPresent()) {
+            return;
+        }
+        CommitPins.deleteAllPins(mirror, () -> {
+            String fenceCommit = RemoteRefs.readRefsWithOptionalMainline(mirror, options.fenceRef())
+                    .fence();
+            return FenceOwner.readOwner(mirror, fenceCommit)
+                            .filter(owner -> !owner.lineage().equals(lineage))
+                            .isPresent()
+                    || node.cluster()
+                            .readState(view -> view.getCluster().getQueues().stream()
+                                    .map(QueueView::getSettings)
+                                    .anyMatch(other -> other.repository().equals(settings.repository())
+                                            && (settings.usesDefaultRefs()
+                                                    ? other.usesDefaultRefs()
+                                                    : other.hasSameMainline(settings))))
+                            .join();
+        });
     }
 
     /** Returns the configuration of a coordinator whose only queue is this one. */

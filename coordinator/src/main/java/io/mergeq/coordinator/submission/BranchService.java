@@ -14,6 +14,7 @@ import io.mergeq.core.state.QueueView;
 import io.mergeq.core.state.SubmissionLog;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.GitException;
+import io.mergeq.git.GitTimeoutException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.history.MoveRecords;
 import io.mergeq.git.landing.RemoteIdentity;
@@ -154,7 +155,7 @@ public final class BranchService implements AutoCloseable {
             }
 
             SubmissionLog.Read state = submitter.updateIndex();
-            String mainlineCommit = mirror.fetchMainline();
+            String mainlineCommit = fetchMainline(isLeader);
             // Most of a cluster's queues may never get a change.
             if (!warmedUp
                     && (progress.nextSequence() > 0 || service.getQueueName().equals(QueueName.DEFAULT))) {
@@ -184,6 +185,20 @@ public final class BranchService implements AutoCloseable {
             maintainedAsLeader = isLeader;
         } catch (IOException | RuntimeException e) {
             LOG.warn("Repository maintenance failed and will be repeated: {}", e.getMessage());
+        }
+    }
+
+    /** A cancelled change may hold a secret, so its pin is deleted even if the queue's branch is. */
+    private String fetchMainline(boolean isLeader) throws GitException {
+        try {
+            return mirror.fetchMainline();
+        } catch (GitException e) {
+            if (maintainsPins && isLeader && !(e instanceof GitTimeoutException)) {
+                CommitPins.Listing listing = pins.listPins();
+                pins.deleteUnusedPins(listing);
+                pins.updateSharedPins(listing, /* sharesNewPins= */ false);
+            }
+            throw e;
         }
     }
 

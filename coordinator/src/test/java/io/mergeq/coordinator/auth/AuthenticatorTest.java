@@ -97,6 +97,23 @@ class AuthenticatorTest {
     }
 
     @Test
+    void recoveryEndsEverySessionBecauseItsSignOutMayBeLost() {
+        InMemoryRevocations revocations = new InMemoryRevocations();
+        Authenticator recovered =
+                new Authenticator(Credentials.of(peerToken, List.copyOf(users.values())), revocations, () -> now);
+        List<String> sessions = List.of(
+                recovered.exchangeToken(token.value()), recovered.issueSession(ALICE, null, Duration.ofHours(1)));
+
+        revocations.epoch = 7;
+
+        sessions.forEach(session -> assertUnauthenticated(() -> recovered.authenticateToken(session)));
+        assertThat(recovered
+                        .authenticateToken(recovered.exchangeToken(token.value()))
+                        .identity())
+                .isEqualTo(ALICE);
+    }
+
+    @Test
     void endsASessionWithItsPermanentToken() {
         String session = authenticator.exchangeToken(token.value());
         assertThat(authenticator.authenticateToken(session).identity()).isEqualTo(ALICE);

@@ -12,6 +12,7 @@ public final class InMemoryRevocations implements SessionRevocations {
     final AtomicInteger remainingFailureCount = new AtomicInteger();
     volatile CompletableFuture<Boolean> quorum = CompletableFuture.completedFuture(true);
 
+    volatile long epoch;
     private final Set<String> sessionIds = ConcurrentHashMap.newKeySet();
 
     @Override
@@ -32,5 +33,10 @@ public final class InMemoryRevocations implements SessionRevocations {
     @Override
     public boolean isRevoked(String sessionId) {
         return sessionIds.contains(sessionId);
+    }
+
+    @Override
+    public long getEpoch() {
+        return epoch;
     }
 }

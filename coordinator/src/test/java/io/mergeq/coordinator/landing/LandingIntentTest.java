@@ -3,6 +3,8 @@ package io.mergeq.coordinator.landing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import io.mergeq.coordinator.control.QueueEnding;
+import io.mergeq.coordinator.health.RollbackCheck;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.model.BuildId;
@@ -11,6 +13,7 @@ import io.mergeq.core.model.FinalState;
 import io.mergeq.core.model.LandingIntent;
 import io.mergeq.core.model.LandingRange;
 import io.mergeq.core.model.MainlineRollback;
+import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.Submission;
 import io.mergeq.core.model.Verdict;
 import io.mergeq.core.state.RollbackState;
@@ -189,6 +192,40 @@ class LandingIntentTest {
 
         assertThat(queue.getMainline().getRollbacks().openRollback().lostLandings())
                 .containsExactly(new LandingRange(1, 2));
+    }
+
+    @Test
+    void unconfirmedPushToADeletedBranchCanBePushedOnceTheBranchReturns() throws IOException {
+        LandingState state = beginLanding();
+        pushAsOtherLeader(state);
+        queue.remote.getRemoteGit().runCommand("update-ref", "-d", "refs/heads/main");
+
+        queue.runStep();
+
+        assertThat(RollbackCheck.findProblem(queue.getMainline(), QueueName.DEFAULT)
+                        .orElseThrow())
+                .contains("was deleted", "--accept-loss")
+                .doesNotContain("--push");
+        queue.remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", state.commit());
+        queue.runLander();
+        assertThat(queue.getMainline().getRollbacks().openRollback().countLostChanges())
+                .isEqualTo(2);
+        queue.applyCommand(new Control.ResolveRollback(state.commit(), MainlineRollback.Action.PUSH, "admin"));
+        queue.runLander();
+        queue.assertLanded("a", "b");
+    }
+
+    @Test
+    void intentEndsWithoutItsFenceOnlyWhileTheRemoteFails() throws IOException {
+        beginLanding();
+        assertThat(QueueEnding.findObstacle(queue.getView())).isPresent();
+
+        Files.move(Path.of(queue.remote.getUrl()), Path.of(queue.remote.getUrl() + ".gone"));
+        queue.runStep();
+
+        assertThat(QueueEnding.findObstacle(queue.getView())).isEmpty();
+        QueueEnding.createCommands(queue.getView(), "admin").forEach(queue::applyCommand);
+        assertThat(List.of("a", "b")).map(id -> queue.getVerdict(id).state()).containsOnly(FinalState.CANCELLED);
     }
 
     @Test

@@ -26,6 +26,7 @@ import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -353,7 +354,7 @@ class RevertedContentTest {
         assertThat(history.landBranch("work")).containsAllEntriesOf(FEATURE);
     }
 
-    /** This queue stands for a release branch's. The queue of {@code trunk} has not seen the force-push. */
+    /** This queue stands for a release branch's. Until the queue of {@code trunk} records the force-push, it may be a rollback. */
     @Test
     void failsPendingChangeWhoseSquashedCommitWasRemovedFromTheDefaultBranch() throws IOException {
         String secret = history.pushCommit("work", "main", FEATURE);
@@ -365,6 +366,19 @@ class RevertedContentTest {
         queue.otherQueues = new OtherQueues(
                 Optional.of(new DefaultBranch(new QueueRefs("trunk", false), squash, false)), List.of(squash), false);
 
+        queue.runBuilds("work");
+        for (int count = 0; count < 10; count++) {
+            queue.runStep();
+            queue.advanceLanderClock(Duration.ofMinutes(10));
+        }
+        assertThat(queue.getChange("work")).isNotNull();
+        assertThat(queue.getMainline().getRemoteError()).contains(squash);
+
+        Mirror trunk = queue.openMirror().withRefs(new QueueRefs("trunk", false));
+        String tip = trunk.fetchMainline();
+        new MoveRecords(trunk).recordRemovedCommits(squash, tip);
+        queue.otherQueues =
+                new OtherQueues(Optional.of(new DefaultBranch(trunk.getRefs(), tip, true)), List.of(tip), false);
         history.resolveChange("work");
 
         assertThat(history.getFailureMessage("work")).contains(squash, "force-push");

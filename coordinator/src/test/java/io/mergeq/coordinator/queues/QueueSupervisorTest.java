@@ -30,6 +30,7 @@ import io.mergeq.git.QueueRefs;
 import io.mergeq.git.landing.FenceOwner;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.RemoteRefs;
+import io.mergeq.git.submission.CommitPins;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -186,8 +187,8 @@ class QueueSupervisorTest {
                         .map(MainlineStatus::remoteError)
                         .orElse("")
                         .contains("has moved"));
-        client.cancelChange("pending");
-        client.getQueues().removeQueue("tools");
+        assertThat(readMainline("tools").orElseThrow().remoteError()).contains("mergeq queue remove --force");
+        client.getQueues().removeQueue("tools", /* isForced= */ true);
         addQueue("tools", newUrl, "main");
         client.forQueue("tools").submitBranch(new BranchSubmitRequest("next", "next"));
     }
@@ -198,6 +199,30 @@ class QueueSupervisorTest {
         addQueue("payments", null, "declined-payments");
 
         submitBranch(main, "payments", "feature");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pinOfACancelledChangeIsDeletedWithoutItsQueueOrItsBranch(boolean removesQueue) throws IOException {
+        addQueue("tools", tools.getUrl(), "main");
+        submitBranch(tools, "tools", "secret");
+        assertThat(tools.getRemoteGit()
+                        .runCommand("for-each-ref", CommitPins.PREFIX)
+                        .output())
+                .isNotEmpty();
+
+        if (removesQueue) {
+            client.getQueues().removeQueue("tools", /* isForced= */ true);
+        } else {
+            tools.getRemoteGit().runCommand("update-ref", "-d", "refs/heads/main");
+            client.cancelChange("secret");
+        }
+
+        await().atMost(TIMEOUT)
+                .until(() -> tools.getRemoteGit()
+                        .runCommand("for-each-ref", CommitPins.PREFIX)
+                        .output()
+                        .isEmpty());
     }
 
     @Test
@@ -313,6 +338,8 @@ class QueueSupervisorTest {
 
     @Test
     void submissionToANewBranchOfAnUnreachableRemoteIsRetryable() throws IOException {
+        // A coordinator that has just started refuses submissions for another reason.
+        submitBranch(main, "default", "first");
         addQueue("release", tools.getUrl(), "release/*");
         Files.move(Path.of(tools.getUrl(), "HEAD"), directory.resolve("HEAD"));
 

@@ -2,7 +2,9 @@ package io.mergeq.git.landing;
 
 import io.mergeq.core.model.LandingIntent;
 import io.mergeq.core.state.MainlineView;
+import io.mergeq.git.CommitWriter;
 import io.mergeq.git.GitException;
+import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -72,6 +74,20 @@ public record Fence(
                 fields.group("tip"),
                 position == null ? 0 : Long.parseLong(position),
                 fields.group("branch"));
+    }
+
+    /** Moves {@code ref} from this value to one without an owner, as an operator's push does. That is a fast-forward, which a protected branch allows. */
+    public void releaseRef(Mirror mirror, String ref, long timeS) throws GitException {
+        CommitWriter writer = new CommitWriter(mirror);
+        String successor = writer.writeInternalCommit(
+                writer.writeEmptyTree(), List.of(commit), timeS, "Release the fence\n\n[skip ci]\n");
+        GitResult push = mirror.pushRefs(
+                List.of("--force-with-lease=" + ref + ":" + commit, successor + ":" + ref),
+                GitIntentRemote.PUSH_TIMEOUT);
+        if (push.exitStatus() != 0) {
+            throw new GitException("the push of " + ref + " failed: "
+                    + PushRefusal.fromPush(push, ref).formatMessage());
+        }
     }
 
     public static String formatLanding(LandingIntent intent) {

@@ -8,10 +8,12 @@ import io.mergeq.git.ApplyResult;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.MissingCommitException;
 import io.mergeq.git.history.LandedCommits;
 import io.mergeq.git.history.MoveRecords;
 import io.mergeq.git.history.MoveRecords.RemovedCommit;
 import io.mergeq.git.submission.AcceptedBranch;
+import io.mergeq.git.submission.DefaultBranch;
 import io.mergeq.git.submission.OtherQueues;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,9 +68,9 @@ public final class RemovedLandingCheck {
             recordsOfOtherBranches = new MoveRecords(mirror).readRemovalsOfOtherBranches(tip);
             recordsExpireAtNs = System.nanoTime() + MAX_RECORD_AGE.toNanos();
         }
-        List<RemovedCommit> defaultRemovals = others.defaultBranch().isPresent()
+        DefaultBranch.Removals defaultRemovals = others.defaultBranch().isPresent()
                 ? others.defaultBranch().get().readCurrentRemovals(mirror)
-                : List.of();
+                : DefaultBranch.Removals.NONE;
         for (int index = 0; index < result.commits().size(); index++) {
             AcceptedBranch change = AcceptedBranch.fromSubmission(changes.get(index));
             Optional<String> commit = findRemovedCommit(change);
@@ -77,23 +79,33 @@ public final class RemovedLandingCheck {
                         + ", which a force-push removed from the mainline; to land them again, cherry-pick them onto the mainline";
                 return result.truncateCommits(tip, index, new ApplyResult.Failure(change.getId(), message));
             }
-            commit = findRemovalFromOtherBranch(change, others, defaultRemovals);
+            commit = findRemovalFromOtherBranch(change, others, recordsOfOtherBranches, defaultRemovals.recorded());
             if (commit.isPresent()) {
                 String message = "the change contains the edits of commit " + commit.get()
                         + ", which a force-push removed from another queue's branch; submit a branch without them, or"
                         + " to land them on purpose, cherry-pick them onto the mainline";
                 return result.truncateCommits(tip, index, new ApplyResult.Failure(change.getId(), message));
             }
+            commit = findRemovalFromOtherBranch(change, others, List.of(), defaultRemovals.unrecorded());
+            // A rollback may be repaired, so only the record of a force-push fails the change.
+            if (commit.isPresent()) {
+                throw new MissingCommitException(
+                        "change " + change.getId() + " contains the edits of commit " + commit.get()
+                                + ", which the default branch has lost; it waits until that branch's queue has followed or repaired the move");
+            }
         }
         return result;
     }
 
     private Optional<String> findRemovalFromOtherBranch(
-            AcceptedBranch branch, OtherQueues others, List<RemovedCommit> defaultRemovals) throws GitException {
+            AcceptedBranch branch,
+            OtherQueues others,
+            List<RemovedCommit> otherRemovals,
+            List<RemovedCommit> defaultRemovals)
+            throws GitException {
         String head = branch.change().commit();
         List<String> ownCommits = branch.analysis().ownCommits();
-        List<RemovedCommit> removals =
-                new ArrayList<>(others.selectRemovals(mirror, recordsOfOtherBranches, head, ownCommits));
+        List<RemovedCommit> removals = new ArrayList<>(others.selectRemovals(mirror, otherRemovals, head, ownCommits));
         // The default branch's removals count even while a branch that was cut from it has them.
         removals.addAll(OtherQueues.NONE.selectRemovals(mirror, defaultRemovals, head, ownCommits));
         // Its submission has accepted the removed direct pushes of one author.

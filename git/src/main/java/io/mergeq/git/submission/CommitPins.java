@@ -8,9 +8,11 @@ import io.mergeq.core.model.Submission;
 import io.mergeq.core.state.SubmissionLog;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
+import io.mergeq.git.GitTask;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.QueueRefs;
 import io.mergeq.git.landing.PushRefusal;
+import io.mergeq.git.landing.RefListing;
 import io.mergeq.git.landing.RemoteIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -153,7 +155,7 @@ public final class CommitPins {
         if (!refspecs.isEmpty()) {
             LOGGER.warn("The remote has lost the pins of {} changes, which are pushed again", refspecs.size());
         }
-        pushBatches(refspecs);
+        pushBatches(mirror, refspecs);
         return missingIds;
     }
 
@@ -174,7 +176,7 @@ public final class CommitPins {
                         || Long.parseLong(pin.group(1)) <= listing.queue().timeMs())
                 .map(pin -> ":" + pin.group())
                 .toList();
-        pushBatches(deletions);
+        pushBatches(mirror, deletions);
     }
 
     /**
@@ -203,7 +205,23 @@ public final class CommitPins {
         sharedPins.replacePins(pins, changePinsByCommit);
     }
 
-    private void pushBatches(List<String> refspecs) throws GitException {
+    /**
+     * Deletes all pins of the removed queue whose view is {@code mirror}.
+     *
+     * @param isReplaced tells, after the listing, whether another queue uses the same refs, and may thus have pushed some of them
+     */
+    public static void deleteAllPins(Mirror mirror, GitTask<Boolean> isReplaced) throws GitException {
+        String prefix = getPrefix(mirror.getRefs());
+        List<String> deletions = RefListing.readListing(mirror, List.of(prefix)).commitsByRef().keySet().stream()
+                .filter(ref -> ref.startsWith(prefix))
+                .map(ref -> ":" + ref)
+                .toList();
+        if (!deletions.isEmpty() && !isReplaced.run()) {
+            pushBatches(mirror, deletions);
+        }
+    }
+
+    private static void pushBatches(Mirror mirror, List<String> refspecs) throws GitException {
         for (List<String> batch : Lists.partition(refspecs, MAX_REFS_PER_PUSH)) {
             mirror.pushRefs(batch, PUSH_TIMEOUT).requireSuccess();
         }

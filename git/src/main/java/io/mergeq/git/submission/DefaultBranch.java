@@ -35,9 +35,20 @@ public record DefaultBranch(QueueRefs refs, String commit, boolean mayHaveRecord
         return commits;
     }
 
-    /** Fetches the default branch, and returns what force-pushes have removed from it, including those that its queue has not seen. */
-    public List<RemovedCommit> readCurrentRemovals(Mirror mirror) throws GitException {
+    /**
+     * What the default branch lacks.
+     *
+     * @param recorded the commits that force-pushes have removed
+     * @param unrecorded the commits that it has lost since its queue last followed it: by a force-push, a rollback or an outdated read
+     */
+    public record Removals(List<RemovedCommit> recorded, List<RemovedCommit> unrecorded) {
+        public static final Removals NONE = new Removals(List.of(), List.of());
+    }
+
+    /** Fetches the default branch, and compares it with its queue. */
+    public Removals readCurrentRemovals(Mirror mirror) throws GitException {
         Mirror view = mirror.withRefs(refs);
+        MoveRecords records = new MoveRecords(view);
         String tip;
         try {
             tip = view.fetchMainline();
@@ -47,14 +58,13 @@ public record DefaultBranch(QueueRefs refs, String commit, boolean mayHaveRecord
                     .hasMainline()) {
                 throw e;
             }
-            return mayHaveRecords ? new MoveRecords(view).readRemovedCommits(mirror.fetchMainline()) : List.of();
+            return mayHaveRecords
+                    ? new Removals(records.readRemovedCommits(mirror.fetchMainline()), List.of())
+                    : Removals.NONE;
         }
-        MoveRecords records = new MoveRecords(view);
-        List<RemovedCommit> commits = new ArrayList<>(mayHaveRecords ? records.readRemovedCommits(tip) : List.of());
-        if (!tip.equals(commit)) {
-            commits.addAll(records.findRemovedCommits(commit, tip));
-        }
-        return commits;
+        return new Removals(
+                mayHaveRecords ? records.readRemovedCommits(tip) : List.of(),
+                tip.equals(commit) ? List.of() : records.findRemovedCommits(commit, tip));
     }
 
     /** An idle queue records a force-push minutes later. This reads the remote only if the branch has commits of the default branch. */
