@@ -57,6 +57,7 @@ public final class CiRunEvaluator {
         Map<String, CheckState> openJobs = listOpenJobs(workflows);
         Map<String, CheckState> checks = new LinkedHashMap<>();
         Continuation continuation = Continuation.NONE;
+        boolean hasRestartedCheck = false;
         for (String check : run.checks()) {
             List<Report> ownReports = selectReports(reports, check);
             List<Report> newestAttempt = selectNewestAttempt(ownReports);
@@ -64,6 +65,9 @@ public final class CiRunEvaluator {
             CheckState recorded = recordedChecks.getOrDefault(check, CheckState.UNREPORTED);
             CheckState state = recorded.applyObservation(computeCheckState(ownReports, activity));
             checks.put(check, state);
+            hasRestartedCheck |= (state == CheckState.FAILED || state == CheckState.CANCELLED)
+                    && (activity.isOpen()
+                            || newestAttempt.stream().anyMatch(report -> report.state() == CheckState.PASSED));
             if (activity.isOpen() || state.isOpen()) {
                 openJobs.put(check, activity.isOpen() ? activity : state);
             }
@@ -94,6 +98,7 @@ public final class CiRunEvaluator {
                 openJobs,
                 findUrl(reports, relevantWorkflows, result),
                 attemptCount,
+                hasRestartedCheck,
                 continuation);
     }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param openJobs the checks, jobs and workflows that are queued or running, whether or not they are required
  * @param url the HTTP or HTTPS address of the CI's page that best explains {@code result} or {@code phase}
  * @param attemptCount how many executions of checks have started. It rises when the CI retries one
+ * @param hasRestartedCheck whether a check has reported progress after its failure or cancellation, even under the same URL
  * @param continuation whether the build of a failed check may continue
  */
 public record CiRunState(
@@ -21,6 +22,7 @@ public record CiRunState(
         Map<String, CheckState> openJobs,
         @Nullable String url,
         int attemptCount,
+        boolean hasRestartedCheck,
         CiObservation.Continuation continuation) {
     /** The progress of a run. */
     public enum Phase {

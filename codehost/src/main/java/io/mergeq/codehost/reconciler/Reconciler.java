@@ -369,7 +369,9 @@ final class Reconciler {
         return Optional.ofNullable(labelEvent.replacedBase())
                 .filter(base -> stackedApprovers.isEmpty()
                         && !rules.approvals().hasApprovalAgainstBase(pullRequest)
-                        && !(rules.targetsMainline(pullRequest) && stacks.isBranchOfEntry(base)))
+                        && !(rules.targetsMainline(pullRequest)
+                                && !queue.isQueueBranch(base)
+                                && stacks.isBranchOfEntry(base)))
                 .map(base -> "it was labelled for the base " + base
                         + ", which has since been replaced; add the label again");
     }

@@ -64,6 +64,17 @@ class CiRunEvaluatorTest {
         assertThat(evaluateStatuses(parseStatuses(statuses)).phase()).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "a:pending:1 a:failure:1 b:pending:2, false",
+        "a:pending:1 a:failure:1 a:pending:1, true",
+        "a:pending:1 a:failure:1 a:pending:1 a:success:1 b:success:2, true"
+    })
+    void rerunUnderTheSameUrlIsRecognized(String statuses, boolean expected) {
+        assertThat(evaluateStatuses(parseStatuses(statuses)).hasRestartedCheck())
+                .isEqualTo(expected);
+    }
+
     @Test
     void noOrderOfDeliveryTurnsAFailureIntoAPass() {
         List<Report> statuses =

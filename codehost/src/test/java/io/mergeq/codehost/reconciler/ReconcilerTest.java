@@ -404,6 +404,18 @@ class ReconcilerTest {
         assertThat(moved.status.description()).contains(expectedQueued ? "Queued" : "add the label again");
     }
 
+    @Test
+    void labelForTheBranchOfAQueueIsVoidAlthoughThatBranchHasLanded() {
+        InMemoryCodeHost.State moved = approveChild("");
+        moved.approvalCount = 0;
+        moved.reviews = List.of();
+        moved.labelEvent = new PullRequest.LabelEvent("1", 100, "mei", true, "branch-1");
+        queue.queueBranches.add("branch-1");
+        reconcileAfterFailover(2);
+        assertThat(queue.entriesById).doesNotContainKey(CHILD);
+        assertThat(moved.status.description()).contains("add the label again");
+    }
+
     @ParameterizedTest
     @CsvSource({"4, 1, true", "6, 0, true", "6, 1, false"})
     void approvalBeforeAReopeningCountsOnlyIfTheBaseIsOnRecordSince(

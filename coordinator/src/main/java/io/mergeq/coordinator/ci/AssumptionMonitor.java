@@ -47,7 +47,10 @@ final class AssumptionMonitor implements CiStep {
                     .map(current.checks()::get)
                     .filter(check -> check.isOpen() || check == CheckState.PASSED || check == CheckState.FAILED)
                     .count();
-            return startedCount > 0 && addedAttemptCount <= startedCount;
+            return startedCount > 0
+                    && addedAttemptCount <= startedCount
+                    && current.hasStoppedCheck()
+                    && !current.hasRestartedCheck();
         }
 
         boolean hasNewJob(CiRunState current) {

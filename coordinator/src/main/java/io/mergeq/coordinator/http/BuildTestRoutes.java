@@ -10,9 +10,11 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.logs.BuildTestStore;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.CiBranch;
 import io.mergeq.core.model.FailedTest;
 import io.mergeq.core.model.WorkerSession;
 import io.mergeq.core.state.ClusterView;
+import io.mergeq.core.state.Run;
 import io.mergeq.testreports.InvalidReportException;
 import io.mergeq.testreports.ReportLimits;
 import io.mergeq.testreports.ReportSummaries;
@@ -109,7 +111,7 @@ final class BuildTestRoutes {
             List<TargetReport> reports = parser.get();
             List<FailedTest> failures = ReportSummaries.listFailedTests(ReportSummaries.removePassedTargets(reports));
             if (!failures.isEmpty()) {
-                // A rejection means that the run has just ended. Its reports are still stored.
+                // A rejection means that the run already has its result. Its reports are still stored.
                 service.executeCommand(new Command.ReportFailures(run, WorkerSession.TEAM_CI.id(), failures))
                         .join();
             }
@@ -140,8 +142,20 @@ final class BuildTestRoutes {
 
     private static Optional<String> findRepositoryOfCiRun(ClusterView cluster, BuildId id) {
         return Optional.ofNullable(cluster.getLedger().findRun(id))
+                .or(() -> findSuccessor(cluster, id))
                 .filter(run -> !run.getSpec().hasSession())
                 .map(run -> cluster.findQueue(run.getLedger().getQueue()))
                 .map(queue -> queue.getSettings().repository());
+    }
+
+    /** Finds the run that holds the slot of run {@code id}, whose result was decided while some of its checks were open. */
+    private static Optional<Run> findSuccessor(ClusterView cluster, BuildId id) {
+        return cluster.getQueues().stream()
+                .flatMap(queue -> queue.getLedger().listCiRuns().stream())
+                .filter(run -> {
+                    CiBranch branch = run.getRecord().ciBranch();
+                    return branch != null && branch.id().equals(id);
+                })
+                .findFirst();
     }
 }

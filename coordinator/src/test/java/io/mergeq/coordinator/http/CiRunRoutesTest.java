@@ -16,6 +16,8 @@ import io.mergeq.core.command.Command;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.BuildKind;
+import io.mergeq.core.model.BuildReport;
+import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.CiBranch;
@@ -120,6 +122,18 @@ class CiRunRoutesTest {
                         quarantined,
                         new BuildTests.Test("x", "Cart#adds", BuildTests.TestResult.FAILED, 0, "<b>3</b>"));
         assertErrorCode(ErrorCode.NOT_FOUND, () -> server.createClient("carol").getBuildTests("b2"));
+    }
+
+    @Test
+    void checkThatIsOpenAfterTheResultCanUpload() throws Exception {
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.V6));
+        server.service.applyCommand(new Command.FinishCiRun(
+                RUN, BuildReport.of(BuildResult.FAILED), /* hasBranch= */ true, /* keepsSlot= */ true));
+
+        assertThat(uploadXml("tools-ci", "b2", FAILURE_REPORT).statusCode()).isEqualTo(404);
+        assertThat(uploadXml("ci", "b2", FAILURE_REPORT).statusCode()).isEqualTo(200);
+
+        assertThat(server.createClient("admin").getBuildTests("b2").tests()).hasSize(1);
     }
 
     @Test
