@@ -19,7 +19,7 @@ A worker's own entry still wins, for a mirror. Sandbox variables and paths stay 
 Separate tokens do not help where the worker's account reads everything, as with one SSH key or local paths. The old rule, that a URL must have landed, is no barrier there: the writers of one
 repository can land it. So a request lists the other repositories, and the checkout refuses them. Comparing whole URLs would miss `git@host:a/b` for `https://host/a/b`, so the key is the last two
 path segments. That also refuses an unrelated `a/b` on another host, which `readable_repositories` lifts, and misses a former name. An allowlist would miss nothing, but would break every existing submodule
-on the day that a second queue is added. `SeveralRepositoriesTest.landedSubmoduleCannotNameAnotherRepositoryByItsFormerName` is expected to fail. A forbidden `.lfsconfig` is ignored and not refused, or no change could repair it.
+on the day that a second queue is added. A submodule is therefore also checked by its fence (bugs/submodule-former-name.md). A forbidden `.lfsconfig` is ignored and not refused, or no change could repair it.
 
 ## Disk
 
