@@ -8,4 +8,4 @@ Found by a model, as a tester, on real processes. The `resume --all-queues` that
 
 **Cost.** Each queue or pattern then needs its own `resume`.
 
-**Test.** `EpochPausesTest`.
+**Test.** `FencedQueuesTest.restoreKeepsAPauseOfAllQueuesAsThatOfEachQueue`, `EpochCommandsTest`.

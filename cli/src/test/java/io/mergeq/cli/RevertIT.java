@@ -104,6 +104,8 @@ class RevertIT {
         assertRefusal("did not land", "cancelled");
 
         assertThat(client.getChange(revertChange("kept", "second")).urgent()).isTrue();
+        client.getControls().setChangeUrgent("second", false);
+        assertThat(client.getChange(revertChange("kept", "second")).urgent()).isFalse();
         assertRefusal("has not landed", "second");
         client.cancelChange("second");
         client.getControls().resumeLanding();

@@ -21,6 +21,7 @@ import io.mergeq.coordinator.backup.BackupArchive;
 import io.mergeq.coordinator.backup.RestoredQueue;
 import io.mergeq.coordinator.landing.ForeignFences;
 import io.mergeq.coordinator.landing.QueueLineage;
+import io.mergeq.core.model.LandingPause;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.git.Mirror;
@@ -140,6 +141,23 @@ class FencedQueuesTest {
             assertThat(queue.getStore().getView().getCluster().getQueues())
                     .map(QueueView::getName)
                     .containsExactly(QueueName.DEFAULT);
+        }
+    }
+
+    @Test
+    void restoreKeepsAPauseOfAllQueuesAsThatOfEachQueue() throws IOException {
+        Path backup = directory.resolve("backup.zip");
+        try (CoordinatorNode unused = CoordinatorNode.start(config)) {
+            client.forQueue(QueueNames.ALL).getControls().pauseLanding("incident");
+            new BackupClient(cluster.createClientConfig()).downloadBackup(backup, BackupArchive::verifyArchive);
+        }
+
+        try (RestoredQueue queue = RestoredQueue.loadBackup(backup, oldConfig)) {
+            assertThat(queue.getReplacedPauses().values())
+                    .map(LandingPause::reason)
+                    .containsExactly("incident", "incident");
+            assertThat(queue.getStore().getView().getCluster().getQueues())
+                    .allMatch(restored -> restored.getLandingPause().isFromBackup());
         }
     }
 

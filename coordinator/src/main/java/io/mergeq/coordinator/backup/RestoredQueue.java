@@ -63,8 +63,10 @@ public final class RestoredQueue implements Closeable {
             queueTimeMs = store.getView().getTimeMs();
             long epoch = Math.max(store.getView().getCluster().getEpoch(), queueTimeMs) + 1;
             for (QueueView queue : cluster.getQueues()) {
-                LandingPause previous = queue.getControls().pauses().own();
-                if (previous != null && !previous.actor().equals(ACTOR)) {
+                LandingPause own = queue.getControls().pauses().own();
+                LandingPause previous =
+                        own != null && !own.actor().equals(ACTOR) ? own : EpochCommands.findWidePause(queue);
+                if (previous != null) {
                     replacedPauses.put(queue.getName(), previous);
                 }
             }

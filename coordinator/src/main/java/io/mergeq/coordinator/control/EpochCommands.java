@@ -1,8 +1,11 @@
 package io.mergeq.coordinator.control;
 
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
+import io.mergeq.core.legacy.CommandVersions;
 import io.mergeq.core.model.BuildReport;
 import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.LandingPause;
 import io.mergeq.core.model.SessionId;
 import io.mergeq.core.model.WorkerSession;
 import io.mergeq.core.state.Build;
@@ -49,6 +52,36 @@ public final class EpochCommands {
         cluster.getLedger().getSessions().stream()
                 .filter(session -> !session.id().equals(SessionId.PREVIOUS_EPOCH))
                 .forEach(session -> commands.add(new Command.CloseSession(session.id())));
+        return commands;
+    }
+
+    /** Returns an operator's pause of all queues in {@code queue}, unless its pattern covers it. */
+    public static @Nullable LandingPause findWidePause(QueueView queue) {
+        LandingPause pause = queue.getControls().pauses().allQueues();
+        return pause == null || pause.isFromNewEpoch() || queue.getSettings().parent() != null ? null : pause;
+    }
+
+    /** Returns the pauses of a recovery. A pause of all queues first becomes each queue's own, so that it outlasts their resume. */
+    static List<Command> createRecoveryPauses(ClusterView cluster) {
+        List<Command> commands = new ArrayList<>();
+        for (QueueView queue : cluster.getQueues()) {
+            LandingPause pause = findWidePause(queue);
+            if (pause != null && !queue.hasOwnPause()) {
+                commands.add(Command.InQueue.addressCommand(
+                        queue.getName(),
+                        new Control.PauseLanding(
+                                pause.reason(), pause.actor(), pause.allowUrgent(), false, pause.untilMs())));
+            }
+        }
+        // The lost entries may have had changes and controls of a queue that seems idle.
+        commands.addAll(addressQueues(
+                cluster,
+                queue -> true,
+                CommandVersions.widenPause(
+                        new Control.PauseLanding(
+                                "recovered without a majority; repeat the controls that were lost, then resume",
+                                Control.RequireConfirmation.RECOVERY_ACTOR),
+                        cluster.getRulesVersion())));
         return commands;
     }
 

@@ -224,15 +224,7 @@ final class LeaderTerm {
     private List<Command> createEpochCommands(int rulesVersion) {
         Optional<Long> lossTimeMs = log.findLossTimeMs(queue.getCluster().getEpoch());
         ClusterView cluster = queue.getCluster();
-        List<Command> pauses = EpochCommands.addressQueues(
-                cluster,
-                // The lost entries may have had changes and controls of a queue that seems idle.
-                other -> lossTimeMs.isPresent(),
-                CommandVersions.widenPause(
-                        new Control.PauseLanding(
-                                "recovered without a majority; repeat the controls that were lost, then resume",
-                                Control.RequireConfirmation.RECOVERY_ACTOR),
-                        queue.getRulesVersion()));
+        List<Command> pauses = lossTimeMs.isPresent() ? EpochCommands.createRecoveryPauses(cluster) : List.of();
         List<Command> epochCommands = new ArrayList<>(EpochCommands.createCommands(
                 log.getEpoch(), lossTimeMs.orElse(null), pauses, cluster, settings.leaseMs()));
         if (rulesVersion > queue.getRulesVersion()) {

@@ -128,22 +128,24 @@ record QueueRoutes(
                         .filter(problem -> problem.queue() == null || names.contains(problem.queue()))
                         .filter(problem ->
                                 !subject.isOldClient() || problem.kind().isKnownToRelease06())
-                        .map(problem -> subject.isAdministrator() ? problem : hideFileNames(problem))
+                        .map(problem -> subject.isAdministrator() ? problem : hideNames(problem))
                         .toList(),
                 service.getHistory()
                         .getEventCursors()
                         .toCursor(service.getHistory().getLastEventSequence()));
     }
 
-    /** An error in a file can name any user and any repository. */
-    private static HealthProblem hideFileNames(HealthProblem problem) {
-        return problem.kind() == HealthProblem.Kind.CREDENTIALS_FILE_INVALID
-                ? new HealthProblem(
-                        problem.kind(),
-                        "a coordinator's file of users or repositories is invalid; administrators see the error",
-                        problem.sinceMs(),
-                        problem.queue())
-                : problem;
+    /** These problems of the whole cluster can name any user and any repository. */
+    private static HealthProblem hideNames(HealthProblem problem) {
+        String summary = switch (problem.kind()) {
+            case CREDENTIALS_FILE_INVALID -> "a coordinator's file of users or repositories is invalid";
+            case CI_RUN_STUCK -> "no build starts until the CI runs of a repository without a queue have ended";
+            default -> null;
+        };
+        return summary == null || problem.queue() != null
+                ? problem
+                : new HealthProblem(
+                        problem.kind(), summary + "; administrators see the details", problem.sinceMs(), null);
     }
 
     private static long countFinalChanges(List<QueueView> queues, FinalState state) {

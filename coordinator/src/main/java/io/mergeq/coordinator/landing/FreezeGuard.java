@@ -19,24 +19,29 @@ final class FreezeGuard {
     private static final int MARGIN_FACTOR = 2;
     private static final Duration MAX_MARGIN = Duration.ofMinutes(10);
 
+    /** Otherwise a margin that is longer than the gaps between the windows would prevent the pushes that replace it. */
+    private static final Duration MAX_PUSH_AGE = Duration.ofDays(1);
+
     /** A smaller difference between the clocks delays a landing without a report. */
     private static final long MAX_CLOCK_DIFFERENCE_MS = 10_000;
 
     private final LandingQueue queue;
-    private final Queue<Duration> pushDurations = EvictingQueue.create(RECORDED_PUSH_COUNT);
+    private final Queue<Push> pushes = EvictingQueue.create(RECORDED_PUSH_COUNT);
+
+    private record Push(Instant startedAt, Instant endedAt) {}
 
     FreezeGuard(LandingQueue queue) {
         this.queue = queue;
     }
 
-    void recordPush(Duration duration) {
-        pushDurations.add(duration);
+    void recordPush(Instant startedAt, Instant endedAt) {
+        pushes.add(new Push(startedAt, endedAt));
     }
 
     /** Returns the longest prefix of {@code units} that no window stops from the wall time {@code now} until a slow push would end. */
     List<LandingUnit> selectUnits(FreezeCalendar calendar, List<LandingUnit> units, Instant now) {
         long nowMs = now.toEpochMilli();
-        long endMs = nowMs + computeMarginMs();
+        long endMs = nowMs + computeMarginMs(now);
         List<LandingPause> pauses = calendar.windows().stream()
                 .map(window -> calendar.findNextPause(window, nowMs))
                 .filter(pause -> pause.hasTakenEffect(nowMs) || pause.pausedAtMs() <= endMs)
@@ -63,8 +68,12 @@ final class FreezeGuard {
                         + " correct the coordinators' clocks, and restart them");
     }
 
-    private long computeMarginMs() {
-        Duration slowest = pushDurations.stream().max(Comparator.naturalOrder()).orElse(Duration.ZERO);
+    private long computeMarginMs(Instant now) {
+        Duration slowest = pushes.stream()
+                .filter(push -> push.endedAt().plus(MAX_PUSH_AGE).isAfter(now))
+                .map(push -> Duration.between(push.startedAt(), push.endedAt()))
+                .max(Comparator.naturalOrder())
+                .orElse(Duration.ZERO);
         return Math.min(slowest.multipliedBy(MARGIN_FACTOR).toMillis(), MAX_MARGIN.toMillis());
     }
 }

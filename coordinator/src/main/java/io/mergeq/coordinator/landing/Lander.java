@@ -342,7 +342,10 @@ public final class Lander {
                 return StepResult.WAIT_FOR_EVENT;
             }
             if (Duration.between(checkedAt, clock.instant()).abs().compareTo(MAX_CHECK_AGE) > 0
-                    && hasBlockedMember(state, members)) {
+                    && (hasBlockedMember(state, members)
+                            || freezes.selectUnits(state.freezes(), units, clock.instant())
+                                            .size()
+                                    < units.size())) {
                 return StepResult.CONTINUE;
             }
             queue.executeCommand(new MainlineCommand.BeginLanding(checkedIntent));
@@ -432,7 +435,7 @@ public final class Lander {
         List<ChangeId> changes = LandingUnit.listIds(state.units());
         if (outcome.hasTakenEffect()) {
             Instant landedAt = clock.instant();
-            freezes.recordPush(Duration.between(startedAt, landedAt));
+            freezes.recordPush(startedAt, landedAt);
             isolation.recordLanding(changes, landedAt);
             reportRemoteError(state, isolation.describeProblem());
             recorder.recordLanding(state, intent, outcome.kind() == IntentOutcome.Kind.LOST);

@@ -4,10 +4,12 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.landing.MainlineRecorder;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.FinalChange;
 import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.Submission;
 import io.mergeq.core.state.SubmissionLog;
 import io.mergeq.git.GitException;
 import io.mergeq.git.submission.OtherQueues;
@@ -84,8 +86,14 @@ record ReplicatedSubmissionQueue(QueueService service, MainlineRecorder recorder
         return recorder.listRewriteConflicts();
     }
 
+    /** A revert becomes urgent in the entry that accepts it, so that no crash separates the two. */
     @Override
     public Optional<Rejection> executeCommand(Command command) {
+        if (command instanceof Command.SubmitBranch submit && RevertService.isRevert(submit.branch())) {
+            Submission revert = submit.branch().submission();
+            Command urgency = new Control.SetChangeUrgent(revert.spec().id(), true, revert.submitter());
+            return service.executeCommands(List.of(command, urgency)).join().get(0);
+        }
         return service.executeCommand(command).join();
     }
 }

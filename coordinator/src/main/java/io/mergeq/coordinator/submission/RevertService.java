@@ -5,10 +5,13 @@ import io.mergeq.codehost.reconciler.RevertPullRequests;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.tasks.OpenResults;
 import io.mergeq.core.command.Control;
+import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.model.BranchSubmission;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.FinalChange;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.git.CommitOptions;
+import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.QueueRefs;
@@ -29,6 +32,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RevertService {
     private static final int REF_DIGEST_LENGTH = 12;
+    private static final Pattern REVERT_REF = Pattern.compile("refs/mergeq/(branches/[^/]+/)?reverts/[0-9a-f]+");
 
     private final QueueService service;
     private final Mirror mirror;
@@ -85,6 +90,15 @@ public final class RevertService {
         this.executor = executor;
     }
 
+    /** Returns whether {@code branch} comes from {@link #submitRevert}. */
+    static boolean isRevert(BranchSubmission branch) {
+        return branch.administrator()
+                && REVERT_REF
+                        .matcher(GitChange.fromPayload(branch.submission().payload())
+                                .branch())
+                        .matches();
+    }
+
     /** Queues the revert, or finds its pending change, and makes that urgent. */
     public CompletableFuture<SubmissionResult> submitRevert(Request request) {
         BranchRequest branch = new BranchRequest(
@@ -131,14 +145,16 @@ public final class RevertService {
                 .computeRevert(AcceptedBranch.fromSubmission(request.change().toSubmission()), request.landedCommit());
     }
 
-    /** The command is rejected only if the change has become final meanwhile. */
+    /** Repairs a revert that an earlier release accepted without its urgency. A retry must not undo {@code urgent --clear}. */
     private SubmissionResult makeUrgent(SubmissionResult result, String actor) {
         if (result instanceof SubmissionResult.Accepted accepted
                 && service.readState(queue -> {
                             PendingChange change = queue.findUndecidedChange(accepted.id());
                             return change != null && !change.isUrgent();
                         })
-                        .join()) {
+                        .join()
+                && service.getHistory().listChangeEvents(accepted.id(), Integer.MAX_VALUE).stream()
+                        .noneMatch(logged -> logged.event() instanceof QueueEvent.ControlApplied)) {
             service.executeCommand(new Control.SetChangeUrgent(accepted.id(), true, actor))
                     .join();
         }

@@ -104,6 +104,7 @@ class QueueAccessTest {
         server.health.forQueue(HIDDEN).addCheck(HealthProblem.Kind.COMMIT_MISSING, () -> Optional.of("secret-problem"));
         server.health.addCheck(
                 HealthProblem.Kind.CREDENTIALS_FILE_INVALID, () -> Optional.of("repositories/secret.yaml"));
+        server.health.addCheck(HealthProblem.Kind.CI_RUN_STUCK, () -> Optional.of("secret-repository"));
         server.health.runChecks();
         server.log = Optional.of(new LogChunk(ByteString.copyFromUtf8("secret-log"), 10, true));
     }

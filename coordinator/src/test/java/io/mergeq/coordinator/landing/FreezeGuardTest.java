@@ -63,6 +63,10 @@ class FreezeGuardTest {
 
         assertThat(queue.remote.listLandedChangeIds().contains("second")).isEqualTo(expectedLanding);
         assertThat(queue.getMainline().getRemoteError()).isNull();
+
+        queue.advanceLanderClock(Duration.ofDays(1));
+        queue.runLander();
+        queue.assertLanded("first", "second");
     }
 
     private void setWindow(int startMinute, boolean allowUrgent) {
