@@ -1,6 +1,6 @@
 # A revert could miss its urgency, and a retry undid `urgent --clear`
 
-Found by a model, by reading. A test reproduced the second half.
+Found by a model, by reading. It was not reproduced before the fix.
 
 **Cause.** The urgency was a second entry, which a crash could lose, and which every retry sent again.
 
