@@ -99,9 +99,16 @@ final class ChangeIntake {
     void proposeCommands(boolean holdsArrivals, List<Command> commands) {
         releaseUrgentChanges(commands);
         Set<PendingChange> heldChanges = new LinkedHashSet<>();
+        boolean holdsNextArrivals = holdsArrivals;
         for (ChangeId id : arrivedIds) {
             PendingChange change = queue.findUndecidedChange(id);
-            if (change != null && needsHold(change, holdsArrivals)) {
+            // A change that the model has no room for waits outside it, and no later one may overtake it.
+            holdsNextArrivals = holdsNextArrivals
+                    || (change != null
+                            && change.getHoldReason() == null
+                            && model.findChange(id) == null
+                            && !canModelChange(change));
+            if (change != null && needsHold(change, holdsNextArrivals)) {
                 heldChanges.add(change);
             }
         }
@@ -164,11 +171,13 @@ final class ChangeIntake {
     }
 
     private boolean requestRoom(PendingChange change, int maxSize) {
-        boolean hasRoom = model.getChanges().size() < maxSize
-                && model.getMaxDepth(change.getSpec()) < MAX_TARGET_DEPTH
-                && model.canAddChange(change.getSpec());
+        boolean hasRoom = model.getChanges().size() < maxSize && canModelChange(change);
         isFull |= !hasRoom;
         return hasRoom;
+    }
+
+    private boolean canModelChange(PendingChange change) {
+        return model.getMaxDepth(change.getSpec()) < MAX_TARGET_DEPTH && model.canAddChange(change.getSpec());
     }
 
     private boolean needsHold(PendingChange change, boolean holdsArrivals) {
