@@ -345,6 +345,19 @@ class RevertedContentTest {
     }
 
     @Test
+    void landsUnchangedBranchWhoseMergeCommitWasRemovedFromAnotherBranch() throws IOException {
+        String head = history.pushCommit("work", "main", FEATURE);
+        history.branches.submitBranch("work");
+        remote.checkOutRevision("main");
+        remote.getCloneGit().runCommand("merge", "--no-ff", "--no-commit", head);
+        String merge = remote.commitAndPush("wrong", "Merge\n\nMergeq-Commit: " + head + "\nMergeq-Change-Id: other");
+
+        recordRemovalFromRelease(merge, List.of());
+
+        assertThat(history.landBranch("work")).isEqualTo(FEATURE);
+    }
+
+    @Test
     void landsCommitThatWasRemovedFromOneBranchAndIsStillOnAnother() throws IOException {
         String commit = history.pushCommit("work", "main", FEATURE);
         history.pushCommit("work", "work", CHILD);

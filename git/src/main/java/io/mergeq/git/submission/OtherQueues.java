@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The other queues of a queue's repository. A commit that a force-push has removed from one of their branches must not land through this one.
@@ -28,8 +29,16 @@ public record OtherQueues(Optional<DefaultBranch> defaultBranch, List<String> co
             throws GitException {
         Set<String> ids = Set.copyOf(ownCommits);
         List<RemovedCommit> removals = new ArrayList<>();
+        // A merge commit has added the branch's own commits to that mainline, so each has a record too.
+        Set<String> repeatedIds = records.stream()
+                .filter(removed -> removed.isLandingOf(head))
+                .flatMap(removed -> removed.listedCommits().stream())
+                .collect(Collectors.toSet());
         for (RemovedCommit removed : records) {
-            if (removed.containsAny(ids) && !removed.isLandingOf(head) && !reachesCommit(mirror, removed.id())) {
+            if (removed.containsAny(ids)
+                    && !removed.isLandingOf(head)
+                    && !repeatedIds.contains(removed.id())
+                    && !reachesCommit(mirror, removed.id())) {
                 removals.add(removed);
             }
         }
