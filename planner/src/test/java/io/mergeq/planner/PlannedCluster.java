@@ -33,6 +33,7 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** Several queues and workers in virtual time, driven by a {@link ClusterPlanner}. A build passes unless the test says otherwise. */
@@ -53,6 +54,7 @@ public final class PlannedCluster {
     private final Random random = new Random(1);
     private final Function<QueueView, Planner> plannerFactory;
     private BiPredicate<String, BuildSpec> failurePredicate = (queue, build) -> false;
+    private ToDoubleFunction<BuildSpec> durationFactor = build -> 1;
     private Planner planner;
     private long nowMs;
 
@@ -82,6 +84,10 @@ public final class PlannedCluster {
     /** Sets which builds, by the name of their queue, fail from now on. */
     public void setFailurePredicate(BiPredicate<String, BuildSpec> predicate) {
         failurePredicate = predicate;
+    }
+
+    public void setDurationFactor(ToDoubleFunction<BuildSpec> factor) {
+        durationFactor = factor;
     }
 
     public void setQueue(String name, int weight, int maxSlots) {
@@ -175,7 +181,9 @@ public final class PlannedCluster {
             if (event instanceof QueueEvent.BuildFunded funded) {
                 boolean fails =
                         failurePredicate.test(transition.queues().get(index).value(), funded.build());
-                long durationMs = Math.round((fails ? FAILURE_MS : BUILD_MS) * random.nextDouble(0.7, 1.3));
+                long durationMs = Math.round((fails ? FAILURE_MS : BUILD_MS)
+                        * durationFactor.applyAsDouble(funded.build())
+                        * random.nextDouble(0.7, 1.3));
                 reports.add(new Report(
                         nowMs + durationMs, funded.build(), fails ? BuildResult.FAILED : BuildResult.PASSED));
             } else if (event instanceof QueueEvent.BuildCancelRequested request) {

@@ -134,8 +134,15 @@ public final class ProgressGuard implements Planner {
                 : needsBuild && hasSlotFor(root)
                         ? new Command.FundBuild(root.getId(), BuildKind.SPECULATIVE, List.of())
                         : null;
+        JobLedger jobs = queue.getLedger().getJobs();
+        List<RequiredJob> awaitedJobs = needsBuild && step == null && allowance.getFreeSlotCount() > 0
+                ? jobs.selectJobs(root.getSpec().targets()).stream()
+                        .filter(job -> !jobs.hasFreeSlot(job))
+                        .toList()
+                : List.of();
         List<Command> permitted = proposals.stream()
                 .flatMap(command -> Stream.ofNullable(removeDelay(command, overdue)))
+                .filter(command -> !takesJobSlot(command, awaitedJobs))
                 .toList();
         if ((!permitted.equals(proposals) || (step != null && !proposals.contains(step)))
                 && servedIds.add(overdue.change().getId())) {
@@ -145,9 +152,24 @@ public final class ProgressGuard implements Planner {
         if (step != null) {
             commands.add(step);
         }
-        // While a job of the root has no slot, another build would become the next in line for one.
-        permitted.stream().filter(command -> !(needsBuild && isBuild(command))).forEachOrdered(commands::add);
+        permitted.stream().filter(command -> !command.equals(step)).forEachOrdered(commands::add);
         return commands;
+    }
+
+    /** A build whose job waits takes the next slot of that job, without a round. */
+    private boolean takesJobSlot(Command command, List<RequiredJob> awaitedJobs) {
+        List<ChangeId> memberIds = command instanceof Command.FundBuild build
+                ? List.of(build.head())
+                : command instanceof Command.FundGroup group ? group.members() : List.of();
+        return !awaitedJobs.isEmpty()
+                && memberIds.stream()
+                        .flatMap(id -> Stream.ofNullable(queue.findUndecidedChange(id)))
+                        .flatMap(member -> queue
+                                .getLedger()
+                                .getJobs()
+                                .selectJobs(member.getSpec().targets())
+                                .stream())
+                        .anyMatch(awaitedJobs::contains);
     }
 
     /** Returns {@code command} without a hold of either change of {@code overdue}, or null if nothing harmless remains. */

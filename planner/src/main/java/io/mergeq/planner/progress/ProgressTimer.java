@@ -10,6 +10,7 @@ import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.core.state.SlotLedger;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
- * Measures for how long each change has been the <i>front</i> of its queue: the oldest change that has a {@linkplain
+ * Measures for how long each change has been the <i>front</i> of its queue: the oldest urgent, or else the oldest, change that has a {@linkplain
  * RootSearch root}. The time counts only while the queue can get a slot. It also runs on a follower, so that a failover
  * does not restart it.
  */
@@ -27,6 +28,14 @@ final class ProgressTimer {
 
     /** The timeout while the queue has no event and no build, although a slot is free. */
     static final int IDLE_TIMEOUT_BUILD_COUNT = 1;
+
+    /** The timeout also allows for this many builds like the slowest one that has run during the wait. */
+    private static final int SLOW_BUILD_COUNT = 4;
+
+    /** The guard never takes a slot from an urgent change. */
+    private static final Comparator<PendingChange> FRONT_ORDER = Comparator.comparing(
+                    (PendingChange change) -> !change.isUrgent())
+            .thenComparing(PendingChange.ACCEPTANCE_ORDER);
 
     static final long MIN_TIMEOUT_MS = 60_000;
 
@@ -43,6 +52,10 @@ final class ProgressTimer {
 
     private static final class Wait {
         private long elapsedMs;
+
+        /** The longest time for which a build has run during this wait. */
+        private long maxBuildAgeMs;
+
         private int holdCount;
         private boolean isOverdue;
     }
@@ -181,9 +194,11 @@ final class ProgressTimer {
             timedIds.add(change.getId());
             Wait wait = waitsById.computeIfAbsent(change.getId(), unused -> new Wait());
             wait.elapsedMs += previousIds.contains(change.getId()) ? elapsedMs : 0;
-            wait.isOverdue |= wait.elapsedMs >= timeoutMs || isFrontOverdue;
+            wait.maxBuildAgeMs = Math.max(wait.maxBuildAgeMs, getOldestBuildAgeMs(nowMs));
+            long changeTimeoutMs = Math.max(timeoutMs, SLOW_BUILD_COUNT * wait.maxBuildAgeMs);
+            wait.isOverdue |= wait.elapsedMs >= changeTimeoutMs || isFrontOverdue;
             if (!wait.isOverdue) {
-                remainingMs = timeoutMs - wait.elapsedMs;
+                remainingMs = changeTimeoutMs - wait.elapsedMs;
                 return;
             }
             overdueChanges.add(new OverdueChange(change, root));
@@ -196,7 +211,7 @@ final class ProgressTimer {
 
     /** Returns no change while no build could run, or none could land. */
     private Queue<PendingChange> collectChanges() {
-        Queue<PendingChange> changes = new PriorityQueue<>(PendingChange.ACCEPTANCE_ORDER);
+        Queue<PendingChange> changes = new PriorityQueue<>(FRONT_ORDER);
         SlotLedger ledger = queue.getLedger();
         if (!ledger.isFundingPaused()
                 && ledger.getBudget() > 0
@@ -208,11 +223,15 @@ final class ProgressTimer {
         return changes;
     }
 
-    private long estimateBuildDurationMs(long nowMs) {
-        queue.getLedger().getChargedBuilds().stream()
+    private long getOldestBuildAgeMs(long nowMs) {
+        return queue.getLedger().getChargedBuilds().stream()
                 .findFirst()
-                .ifPresent(oldest -> maxBuildAgeMs =
-                        Math.max(maxBuildAgeMs, nowMs - oldest.getSpec().fundedAtMs()));
+                .map(oldest -> nowMs - oldest.getSpec().fundedAtMs())
+                .orElse(0L);
+    }
+
+    private long estimateBuildDurationMs(long nowMs) {
+        maxBuildAgeMs = Math.max(maxBuildAgeMs, getOldestBuildAgeMs(nowMs));
         long[] durationsMs = queue.getAttribution().listRecentPasses().stream()
                 .mapToLong(PassedBuild::durationMs)
                 .sorted()

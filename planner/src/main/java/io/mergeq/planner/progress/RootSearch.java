@@ -2,9 +2,10 @@ package io.mergeq.planner.progress;
 
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.HoldReason;
-import io.mergeq.core.state.JobLedger;
+import io.mergeq.core.model.RequiredJob;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
+import io.mergeq.core.state.SlotLedger;
 import io.mergeq.core.state.VerdictRules;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,9 +92,18 @@ final class RootSearch {
     }
 
     private boolean hasWorkers(PendingChange change) {
-        JobLedger jobs = queue.getLedger().getJobs();
-        return jobs.selectJobs(change.getSpec().targets()).stream()
-                .allMatch(job -> hasWorkerByJob.computeIfAbsent(job.name(), unused -> jobs.hasWorker(job)));
+        return queue.getLedger().getJobs().selectJobs(change.getSpec().targets()).stream()
+                .allMatch(job -> hasWorkerByJob.computeIfAbsent(job.name(), unused -> canGetSlot(job)));
+    }
+
+    /** Returns false if {@code job} has no worker, or other queues hold all of its slots. */
+    private boolean canGetSlot(RequiredJob job) {
+        SlotLedger ledger = queue.getLedger();
+        return ledger.getJobs().hasFreeSlot(job)
+                || ledger.getRuns().stream()
+                        .flatMap(run -> Stream.ofNullable(
+                                ledger.findSession(run.getSpec().session())))
+                        .anyMatch(session -> ledger.acceptsJob(session, job.name()));
     }
 
     /** Such a change waits for its push, or for a check of the mainline. */

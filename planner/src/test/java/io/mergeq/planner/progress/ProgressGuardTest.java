@@ -107,6 +107,35 @@ class ProgressGuardTest implements PlannerListener {
         assertThat(problems).isEmpty();
     }
 
+    @Test
+    void slowBuildMakesNoChangeOverdue() {
+        PlannedCluster cluster = createCluster(1, queue -> Policy.DEFAULT.createPlanner(queue, List.of()));
+        cluster.submitChanges(QUEUE, "fast", 1, Priority.NORMAL);
+        cluster.advanceTime(2 * PlannedCluster.BUILD_MS);
+        cluster.setDurationFactor(build -> build.head().value().equals("slow0") ? 200 : 1);
+        cluster.submitChanges(QUEUE, "slow", 1, Priority.NORMAL);
+        cluster.advanceTime(TIMEOUT_MS);
+
+        cluster.submitChanges(QUEUE, "urgent", 1, Priority.NORMAL);
+        cluster.applyCommand(new Control.SetChangeUrgent(new ChangeId("urgent0"), true, "actor"));
+        cluster.advanceTime(300 * PlannedCluster.BUILD_MS);
+
+        assertThat(cluster.getQueue(QUEUE).getPendingAndHeldChanges()).isEmpty();
+        assertThat(activations).isEmpty();
+        assertThat(problems).isEmpty();
+    }
+
+    @Test
+    void urgentChangeIsServedFirst() {
+        PlannedCluster cluster = createCluster(1, queue -> new DefectivePolicy(queue, Defect.THROWS_IN_ROUNDS));
+        cluster.submitChanges(QUEUE, "c", 3, Priority.NORMAL);
+        cluster.applyCommand(new Control.SetChangeUrgent(new ChangeId("c2"), true, "actor"));
+
+        cluster.advanceTime(3 * PlannedCluster.BUILD_MS / 2);
+
+        assertThat(cluster.findOutcome("c2")).isNotNull();
+    }
+
     @Override
     public void observeFailure(QueueName queue, Throwable cause) {
         assertThat(cause).hasMessage("injected failure");

@@ -6,10 +6,12 @@ import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.api.mapping.TransitionConverter;
 import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.AttributionCheck.Purpose;
 import io.mergeq.core.model.BuildKind;
 import io.mergeq.core.model.BuildReport;
 import io.mergeq.core.model.BuildResult;
@@ -22,6 +24,8 @@ import io.mergeq.core.model.InMemoryChangeHistory;
 import io.mergeq.core.model.LandingIntent;
 import io.mergeq.core.model.MainlineUpdate;
 import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.QueueName;
+import io.mergeq.core.model.QueueSettings;
 import io.mergeq.core.model.RequiredJob;
 import io.mergeq.core.model.RunSpec;
 import io.mergeq.core.model.SessionId;
@@ -35,6 +39,8 @@ import io.mergeq.core.state.VerdictRules;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
 import io.mergeq.planner.attribution.AttributingPlanner;
+import io.mergeq.planner.cluster.ClusterPlanner;
+import io.mergeq.planner.progress.PlannerListener;
 import io.mergeq.planner.verdict.Failures;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +63,7 @@ class RequiredJobsPlanningTest {
     private final List<LogEntry> log = new ArrayList<>();
     private Planner planner = new AttributingPlanner(queue, Policy.DEFAULT.createPlanner(queue, List.of()));
     private Predicate<RunSpec> failingRuns = run -> false;
+    private BuildResult failureResult = BuildResult.FAILED;
     private long nowMs;
 
     RequiredJobsPlanningTest() {
@@ -115,6 +122,43 @@ class RequiredJobsPlanningTest {
                 .containsAll(queue.getPendingAndHeldChanges().stream()
                         .filter(RequiredJobsPlanningTest::isServerChange)
                         .toList()));
+    }
+
+    @Test
+    void overdueChangeThatWaitsForABusyPlatformDelaysNoOtherPlatform() {
+        planner = ClusterPlanner.createQueuePlanner(
+                queue, outcomes -> Policy.DEFAULT.createPlanner(queue, outcomes), List::of, PlannerListener.STRICT);
+        submitChanges("server-early", 1);
+        runUntilFinal("server-early0");
+        applyCommand(new Command.OpenSession(new SessionId("macos-0"), "macos-0", 1, 0, List.of("macos")));
+        QueueName other = new QueueName("other");
+        applyCommand(new Control.SetQueue(other, new QueueSettings("", "other", 1, Integer.MAX_VALUE, 1), "admin"));
+        ChangeSpec spec = new ChangeSpec(new ChangeId("backport"), "author", "", List.of("ios"), 1, null);
+        applyCommand(new Command.InQueue(
+                other,
+                new Command.SubmitChange(new Submission(spec, new Payload("test/1", "", List.of()), "author", ""))));
+        applyCommand(new Command.InQueue(
+                other,
+                new AttributionCommand.FundCheck(
+                        Purpose.PERIODIC, spec.targets(), spec.id(), new SessionId("macos-0"))));
+        assertThat(machine.getCluster().findQueue(other).getLedger().countChargedSlots())
+                .isOne();
+        submitChanges("ios", 1);
+        runUntil(() -> nowMs > 100 * JOB_DURATION_MS);
+
+        submitChanges("server-late", 1);
+
+        assertThat(runUntilFinal("server-late0")).isEqualTo(FinalState.LANDED);
+    }
+
+    @Test
+    void changeThatLosesEveryRunOfAJobWithOneWorkerFails() {
+        openSession("macos", 0, 1);
+        failureResult = BuildResult.LOST;
+        failingRuns = run -> run.head().value().equals("app0") && run.job().equals("macos");
+        submitChanges("app", 1);
+
+        assertThat(runUntilFinal("app0")).isEqualTo(FinalState.FAILED);
     }
 
     @Test
@@ -268,7 +312,7 @@ class RequiredJobsPlanningTest {
         RunSpec spec = run.getSpec();
         boolean isCancelling = run.getRecord().state() == BuildState.CANCELLING;
         if (isCancelling || nowMs >= spec.startedAtMs() + JOB_DURATION_MS) {
-            BuildResult result = failingRuns.test(spec) ? BuildResult.FAILED : BuildResult.PASSED;
+            BuildResult result = failingRuns.test(spec) ? failureResult : BuildResult.PASSED;
             applyCommand(new Command.FinishBuild(
                     spec.id(), spec.session(), BuildReport.of(isCancelling ? BuildResult.CANCELLED : result)));
         }
@@ -301,6 +345,6 @@ class RequiredJobsPlanningTest {
     private void applyCommand(Command command) {
         Transition transition = machine.applyCommand(nowMs, command);
         log.addAll(converter.convertTransition(transition));
-        planner.observeTransition(transition);
+        planner.observeTransition(transition.selectQueue(QueueName.DEFAULT));
     }
 }
