@@ -47,7 +47,7 @@ public final class BuildDispatcher {
     private final CommandExecutor commands;
     private final AddedDependencies addedDependencies;
     private final RepositoryAccessPolicy access;
-    private final Set<BuildId> oversizedBuilds = new HashSet<>();
+    private final Set<BuildId> unstartableBuilds = new HashSet<>();
     private final Map<SessionId, WorkerStream> streamsBySession = new HashMap<>();
     private final Map<WorkerStream, Attachment> attachmentsByStream = new HashMap<>();
 
@@ -177,9 +177,22 @@ public final class BuildDispatcher {
     }
 
     private void sendStart(WorkerStream stream, Run run) {
-        if (oversizedBuilds.contains(run.getId())) {
-            return;
+        try {
+            if (!unstartableBuilds.contains(run.getId())) {
+                sendRequest(stream, run);
+            }
+        } catch (RuntimeException | StackOverflowError e) {
+            // Every coordinator would fail on the same run, so only that run may stop.
+            LOGGER.error(
+                    "Build {} of {} will not start: its request cannot be sent",
+                    run.getId(),
+                    run.getSpec().head(),
+                    e);
+            schedulePreemption(run);
         }
+    }
+
+    private void sendRequest(WorkerStream stream, Run run) {
         BuildRequest complete = access.addAccess(addedDependencies.createRequest(run));
         if (complete.needsQueueSupport()
                 && Objects.requireNonNull(attachmentsByStream.get(stream)).lacksQueueSupport()) {
@@ -191,25 +204,27 @@ public final class BuildDispatcher {
                 .ifPresentOrElse(
                         request -> stream.sendMessage(
                                 new CoordinatorMessage.StartBuild(run.getSpec().session(), request)),
-                        () -> schedulePreemption(run));
+                        () -> {
+                            LOGGER.warn(
+                                    "Build {} of {} will not start: the payloads of its dependencies exceed {} bytes",
+                                    run.getId(),
+                                    run.getSpec().head(),
+                                    BuildRequestLimit.MAX_DEPENDENCY_PAYLOAD_BYTES);
+                            schedulePreemption(run);
+                        });
     }
 
     /** A path that is funded again omits the dependencies that have landed since, so its request eventually fits. */
     private void schedulePreemption(Run run) {
         BuildId id = run.getId();
-        LOGGER.warn(
-                "Build {} of {} will not start: the payloads of its dependencies exceed {} bytes",
-                id,
-                run.getSpec().head(),
-                BuildRequestLimit.MAX_DEPENDENCY_PAYLOAD_BYTES);
-        oversizedBuilds.add(id);
+        unstartableBuilds.add(id);
         loop.scheduleTask(
                 PREEMPTION_DELAY_MS,
                 () -> loop.handleCompletion(
                         commands.executeCommand(Command.InQueue.addressCommand(
                                 run.getLedger().getQueue(),
                                 new Command.PreemptBuild(run.getSpec().build()))),
-                        rejection -> oversizedBuilds.remove(id),
-                        error -> oversizedBuilds.remove(id)));
+                        rejection -> unstartableBuilds.remove(id),
+                        error -> unstartableBuilds.remove(id)));
     }
 }

@@ -55,7 +55,16 @@ public final class WorkerGateway {
         this.renewals = new Batcher<>(loop, RENEWAL_BATCH_DELAY_MS, MAX_RENEWALS_PER_BATCH, this::renewLeases);
     }
 
+    /** A message modifies the state only through commands, so one that cannot be handled is dropped, and stops nothing else. */
     public void receiveMessage(WorkerStream stream, WorkerMessage message) {
+        try {
+            handleMessage(stream, message);
+        } catch (RuntimeException | StackOverflowError e) {
+            LOGGER.error("Cannot handle a message of session {}", message.session(), e);
+        }
+    }
+
+    private void handleMessage(WorkerStream stream, WorkerMessage message) {
         SessionId session = message.session();
         if (message instanceof WorkerMessage.Heartbeat heartbeat) {
             receiveHeartbeat(stream, heartbeat);

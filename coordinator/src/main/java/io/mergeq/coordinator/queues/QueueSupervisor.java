@@ -19,6 +19,7 @@ import io.mergeq.replication.ReplicationStatus;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -29,11 +30,16 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Starts, suspends and stops the services of a coordinator's queues, as the replicated state and the repositories' files change. */
 public final class QueueSupervisor implements QueueDirectory, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(QueueSupervisor.class);
+    private static final RateLimiter ERROR_LOG_RATE = RateLimiter.create(1);
     private static final long TICK_INTERVAL_MS = 100;
 
     /** Files change, and some commands take effect, without an event. */
@@ -272,17 +278,33 @@ public final class QueueSupervisor implements QueueDirectory, AutoCloseable {
             registry.refreshQueues(isRefreshDue);
         }
         boolean isOnlyQueue = registry.getQueues().size() == 1;
-        registry.getQueues().forEach(queue -> queue.updateState(status.isLeader(), isOnlyQueue, idleStarts));
-        registry.getRepositories()
-                .forEach(repository -> repository.getPullRequests().updateState(status.isLeader()));
+        updateEach(registry.getQueues(), queue -> queue.updateState(status.isLeader(), isOnlyQueue, idleStarts));
+        updateEach(
+                registry.getRepositories(),
+                repository -> repository.getPullRequests().updateState(status.isLeader()));
         Set<ManagedRepository> busyRepositories = registry.getRepositories().stream()
                 .filter(repository -> isOnlyQueue || repository.hasWork())
                 .collect(Collectors.toSet());
-        registry.getRepositories().stream()
-                .filter(repository -> !repository.getQueues().isEmpty())
-                .forEach(repository -> repository
+        updateEach(
+                registry.getRepositories().stream()
+                        .filter(repository -> !repository.getQueues().isEmpty())
+                        .toList(),
+                repository -> repository
                         .getWatcher()
                         .updateState(
                                 status.isLeader(), busyRepositories.contains(repository), busyRepositories.size()));
+    }
+
+    /** Applies {@code update} to each of {@code items}. An exception for one is logged, at most once a second, and skips no other. */
+    static <T> void updateEach(Collection<T> items, Consumer<T> update) {
+        for (T item : items) {
+            try {
+                update.accept(item);
+            } catch (RuntimeException e) {
+                if (ERROR_LOG_RATE.tryAcquire()) {
+                    LOGGER.error("The update of a queue or a repository failed, and will be repeated", e);
+                }
+            }
+        }
     }
 }
