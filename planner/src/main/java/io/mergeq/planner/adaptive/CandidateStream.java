@@ -7,7 +7,6 @@ import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.BuildState;
 import io.mergeq.core.model.CancelReason;
 import io.mergeq.core.state.Build;
-import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.VerdictRules;
 import io.mergeq.planner.SlotAllowance;
 import io.mergeq.planner.verdict.FailureForecast;
@@ -37,6 +36,10 @@ final class CandidateStream {
     private static final int MAX_SPECULATIVE_FAILURES = 6;
 
     private static final int MAX_PROBE_COUNT = 4;
+    private static final int MAX_PROBE_COUNT_OF_SUSPECT = 8;
+
+    /** On the value of a build that a verdict lacks. See journal/matching-evidence.md. */
+    private static final double MISSING_FAILURE_FACTOR = 5;
 
     /** A less clear build is not expected to settle the outcome of its head. */
     private static final double MIN_CONCLUSIVE_PROBABILITY = 0.4;
@@ -75,8 +78,9 @@ final class CandidateStream {
         this.head = head;
         this.context = context;
         this.nowMs = nowMs;
+        // The tree of a dependent has further changes, so its failure is too often refuted before it can count.
         this.forecast = awaitsOnlyEvidence(head)
-                ? context.assessor().createForecast(head.change, head.belief.findFailingTest(), this::isLikelyToLand)
+                ? context.assessor().createForecast(head.change, head.belief.findFailingTest(), dependent -> false)
                 : null;
         this.skipping = new SkippingForecast(head, context);
         this.verdictBuilds = new VerdictBuilds(head, unlikelyDependencies);
@@ -104,7 +108,7 @@ final class CandidateStream {
                 addRunningBuild(tracked);
             }
         }
-        probe = mayProbe ? designProbe(dependencies) : null;
+        probe = needsRepetitionProbe() ? ProbeDesign.REPETITION : mayProbe ? designProbe(dependencies) : null;
         selectBest();
     }
 
@@ -155,9 +159,23 @@ final class CandidateStream {
                 && (VerdictRules.findMatchingFailures(head.change).isEmpty() || Failures.isProposable(head.change));
     }
 
-    private boolean isLikelyToLand(PendingChange change) {
-        Head other = context.graph().findHead(change.getId());
-        return other == null || other.isLikelyToLand();
+    /** Returns whether the head probably fails on a known target, lacks failures for its verdict, and runs no probe. */
+    private boolean needsRepetitionProbe() {
+        if (head.dependencyCount == 0
+                || head.finishedProbeCount >= MAX_PROBE_COUNT_OF_SUSPECT
+                || head.belief.findFailingTarget() == null
+                || head.builds.stream()
+                        .anyMatch(tracked ->
+                                tracked.isProbe() && tracked.build.getRecord().state() == BuildState.RUNNING)) {
+            return false;
+        }
+        return forecast != null
+                ? forecast.countMissingFailures(Head.getChanges(unlikelyDependencies)) > 0
+                : head.attributedRisk > 0.5
+                        && head.change.getConclusiveBuilds().stream()
+                                        .filter(build -> build.getKind() != BuildKind.PROBE)
+                                        .count()
+                                < 2;
     }
 
     private ProbeDesign designProbe(Head[] dependencies) {
@@ -266,12 +284,15 @@ final class CandidateStream {
             return Double.MAX_VALUE;
         }
         return applyReplacementFloor(
-                valuation.getPathValue(path) * correction.getPathFactor(path) / path.durationRatio,
+                (path.runningCount < path.missingFailureCount ? MISSING_FAILURE_FACTOR : 1)
+                        * valuation.getPathValue(path)
+                        * correction.getPathFactor(path)
+                        / path.durationRatio,
                 path.interrupted && path.runningCount == 0);
     }
 
     private double getProbeValue(ProbeDesign design) {
-        if (needsConfirmingFailure()) {
+        if (needsConfirmingFailure() || design.equals(ProbeDesign.REPETITION)) {
             return context.parameters().maxSlotPrice();
         }
         return applyReplacementFloor(

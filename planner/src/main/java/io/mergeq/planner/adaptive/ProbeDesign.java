@@ -2,6 +2,7 @@ package io.mergeq.planner.adaptive;
 
 import io.mergeq.planner.PlannerParameters;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -21,6 +22,9 @@ import java.util.SplittableRandom;
 record ProbeDesign(
         double inclusionProbability, double conclusiveProbability, double conflictCoverage, double pooledValue) {
     static final ProbeDesign ALONE = new ProbeDesign(0, 1, 0, 0);
+
+    /** Includes exactly the likely dependencies on the head's failing target. Unlike a path, no change on another target refutes it. */
+    static final ProbeDesign REPETITION = new ProbeDesign(1, 1, 1, 0);
 
     /** A head with more attributed risk needs a clear result of its own, like one that has had no probe. */
     private static final double MAX_UNSUSPECTED_RISK = 0.1;
@@ -71,6 +75,13 @@ record ProbeDesign(
 
     /** Draws the dependencies to include. The result is the same until another probe of {@code head} has finished. */
     List<Head> drawDependencies(Head head, Head[] dependencies, PlannerParameters parameters) {
+        String target = equals(REPETITION) ? head.belief.findFailingTarget() : null;
+        if (target != null) {
+            return Arrays.stream(dependencies)
+                    .filter(dependency -> dependency.isLikelyToLand()
+                            && dependency.change.getSpec().affectsTarget(target))
+                    .toList();
+        }
         SplittableRandom random = new SplittableRandom(head.pathKey + head.finishedProbeCount);
         List<Head> included = new ArrayList<>();
         for (Head dependency : dependencies) {
