@@ -106,7 +106,9 @@ public final class EvidenceRecorder implements Attributor {
     private void recordPass(Build pass) {
         verdicts.getFailureRules().recordPass(pass.getRecord());
         pass.getMembers().forEach(member -> member.deferredFailure = null);
-        attribution.recordWorkerPass(pass.getSpec().getWorkerKey(), pass.getId());
+        if (state.getRules().evidenceRules().provesWorker(pass)) {
+            attribution.recordWorkerPass(pass.getSpec().getWorkerKey(), pass.getId());
+        }
     }
 
     private void recordFailedCheck(Build build, AttributionCheck check) {

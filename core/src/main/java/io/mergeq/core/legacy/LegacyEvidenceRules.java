@@ -3,6 +3,7 @@ package io.mergeq.core.legacy;
 import io.mergeq.core.model.AttributionCheck;
 import io.mergeq.core.model.DirectPush;
 import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.state.Build;
 import io.mergeq.core.state.EvidenceRules;
 import io.mergeq.core.state.LegacyFailureView;
 import io.mergeq.core.state.PendingChange;
@@ -58,6 +59,11 @@ final class LegacyEvidenceRules extends EvidenceRules {
     @Override
     public boolean requiresMatchingEvidence() {
         return version >= RulesVersion.V6;
+    }
+
+    @Override
+    public boolean provesWorker(Build pass) {
+        return version < RulesVersion.V6 || super.provesWorker(pass);
     }
 
     @Override

@@ -25,6 +25,9 @@ public record ChangeSpec(
     /** The target name of a change that conflicts with every other change. */
     public static final String ALL_TARGETS = "*";
 
+    /** Begins the name of a target that only orders the edits of an ignored path. No build runs it. */
+    public static final String IGNORED_PREFIX = "ignored:";
+
     public ChangeSpec {
         if (targets.isEmpty()) {
             throw new IllegalArgumentException("targets of change " + id + " must not be empty");

@@ -1,6 +1,7 @@
 package io.mergeq.core.state;
 
 import io.mergeq.core.model.AttributionCheck;
+import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.DirectPush;
 import io.mergeq.core.model.Fault;
 import io.mergeq.core.model.Internal;
@@ -61,6 +62,11 @@ public class EvidenceRules {
     /** Returns whether a failure is confirmed only by builds whose assumptions have held on a failed target. */
     public boolean requiresMatchingEvidence() {
         return true;
+    }
+
+    /** Returns whether {@code pass} shows that its worker works. A build of only ignored or skipped targets runs nothing. */
+    public boolean provesWorker(Build pass) {
+        return !pass.listExecutedTargets().stream().allMatch(target -> target.startsWith(ChangeSpec.IGNORED_PREFIX));
     }
 
     /** Returns whether the state machine itself starts checks when their time has come. */

@@ -31,7 +31,7 @@ final class GraphParser {
     private static final int MAX_PATH_LENGTH = 4_096;
     private static final String FORMAT = "mergeq-targets/1";
     private static final int MAX_NAME_LENGTH = 1_000;
-    static final String IGNORED_PREFIX = "ignored:";
+    static final String IGNORED_PREFIX = ChangeSpec.IGNORED_PREFIX;
 
     /** Finds the syntax of a pattern, a list, a variable or a Windows path. Names of real files can contain it too. */
     private static final Pattern PATTERN_SYNTAX = Pattern.compile("[\\\\{\\[?,;|$]|^[!~^\\s]|\\s$");

@@ -140,7 +140,7 @@ public final class FailureAttribution {
                 outages,
                 new FailureBurstMonitor(failures),
                 workers,
-                new MainlineMonitor(queue, failures, outages, trials, sizeLimit, flakes, overtaking, passes),
+                new MainlineMonitor(queue, failures, outages, trials, sizeLimit, flakes, overtaking, assessor),
                 overtaking,
                 new RecoveryChecks(queue, outages, checks, flakes, overtaking, passes),
                 new HoldRetries(queue, checks, passes),

@@ -18,6 +18,8 @@ import io.mergeq.core.state.BuildFailure;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.core.state.VerdictRules;
+import io.mergeq.planner.verdict.CheckReports;
+import io.mergeq.planner.verdict.FailureAssessor;
 import io.mergeq.planner.verdict.PassHistory;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,7 @@ final class MainlineMonitor implements Monitor {
     private final QueueView queue;
     private final AttributionView attribution;
     private final FailureIndex failures;
+    private final CheckReports checkReports;
     private final OutageMonitor outages;
     private final TrialMonitor trials;
     private final CheckSizeLimit sizeLimit;
@@ -65,8 +68,9 @@ final class MainlineMonitor implements Monitor {
             CheckSizeLimit sizeLimit,
             FlakeHistory flakes,
             OvertakingMonitor overtaking,
-            PassHistory passes) {
+            FailureAssessor assessor) {
         this.queue = queue;
+        this.checkReports = assessor.getCheckReports();
         this.attribution = queue.getAttribution();
         this.failures = failures;
         this.outages = outages;
@@ -74,7 +78,7 @@ final class MainlineMonitor implements Monitor {
         this.sizeLimit = sizeLimit;
         this.flakes = flakes;
         this.overtaking = overtaking;
-        this.passes = passes;
+        this.passes = assessor.getPasses();
     }
 
     @Override
@@ -237,7 +241,12 @@ final class MainlineMonitor implements Monitor {
                 .streamFailures()
                 .filter(failure -> (BuildFailure.hasFailedCommand(failure.build())
                                 || BuildFailure.isAttributableLoss(failure.build()))
-                        && attribution.hasBreakageOn(failure.getTargets()))
+                        && attribution.hasBreakageOn(checkReports
+                                .widenIfSkipped(
+                                        failure,
+                                        attribution.listPassedChecks(
+                                                failure.build().getHead()))
+                                .getTargets()))
                 .collect(Collectors.groupingBy(failure -> failure.build().getHead()))
                 .entrySet()
                 .stream()

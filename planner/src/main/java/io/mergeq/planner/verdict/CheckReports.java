@@ -6,6 +6,7 @@ import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.BuildKind;
 import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.TestResults;
 import io.mergeq.core.state.AttributionView;
 import io.mergeq.core.state.BuildFailure;
 import java.util.Collection;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The targets that recent checks of the mainline have reported as passed. A command may skip a target that it runs only
@@ -31,8 +33,15 @@ public final class CheckReports {
         if (event instanceof QueueEvent.BuildFinished finished
                 && finished.build().kind() == BuildKind.MAINLINE_CHECK
                 && finished.report().result() == BuildResult.PASSED) {
+            TestResults results = finished.report().testResults();
+            // A target with a tolerated failure has run too.
             passedTargetsByCheck.put(
-                    finished.build().id(), finished.report().testResults().passedTargets());
+                    finished.build().id(),
+                    Stream.concat(
+                                    results.passedTargets().stream(),
+                                    results.failedTests().stream().map(FailedTest::target))
+                            .sorted()
+                            .toList());
             if (passedTargetsByCheck.size() > MAX_CHECK_COUNT) {
                 passedTargetsByCheck.remove(
                         passedTargetsByCheck.keySet().iterator().next());

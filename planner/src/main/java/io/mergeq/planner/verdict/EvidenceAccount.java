@@ -2,6 +2,7 @@ package io.mergeq.planner.verdict;
 
 import io.mergeq.core.model.AttributionCheck;
 import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.TargetSet;
 import io.mergeq.core.state.AttributionView;
 import io.mergeq.core.state.Build;
 import io.mergeq.core.state.BuildFailure;
@@ -160,10 +161,11 @@ final class EvidenceAccount {
                         || findBaseline(second, baselines).isPresent());
     }
 
-    /** Returns whether the checks of {@code baseline} have built a target that {@code second} names, or else each of the change's that it ran. */
+    /** Returns whether the checks of {@code baseline} were for a target that {@code second} names, or else have built each of the change's that it ran. */
     private boolean isCheckedWith(Baseline baseline, BuildFailure second) {
         if (!second.namedTargets().isEmpty()) {
-            return second.namedTargets().stream().anyMatch(baseline::coversTarget);
+            return TargetSet.intersectsSorted(
+                    second.namedTargets(), baseline.failure().getTargets());
         }
         return failures
                 .getChange()

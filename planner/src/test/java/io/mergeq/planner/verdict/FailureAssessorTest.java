@@ -138,6 +138,27 @@ class FailureAssessorTest {
         assertThat(assessor.getConfirmation(getChange("wide")).isConfirmed()).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"ignored:docs,false", "built,true"})
+    void onlyAPassThatRanSomethingMakesAWorkerTrusted(String target, boolean expected) {
+        applyCommand(new Command.CancelChange(new ChangeId("dependency"), "author", true));
+        finishBuilds(BuildResult.FAILED, fundBuild(BuildKind.SPECULATIVE));
+        finishBuilds(BuildResult.PASSED, fundCheck());
+        SessionId session = new SessionId("other");
+        applyCommand(new Command.OpenSession(session, "other", 1));
+        applyCommand(new Control.SetWorkerDrained("worker", true, "admin"));
+        submitChange("unrelated", target);
+        applyCommand(new Command.FinishBuild(
+                applyFunding(new Command.FundBuild(new ChangeId("unrelated"), BuildKind.SPECULATIVE, List.of())),
+                session,
+                BuildReport.of(BuildResult.PASSED)));
+
+        applyCommand(new Command.FinishBuild(
+                fundBuild(BuildKind.SPECULATIVE), session, new BuildReport(BuildResult.FAILED, List.of("t"), "")));
+
+        assertThat(isConfirmed()).isEqualTo(expected);
+    }
+
     @Test
     void testWhoseNameVariesNeedsNoMoreFailuresThanAKnownFlakyOne() {
         applyCommand(new Command.CancelChange(new ChangeId("dependency"), "author", true));

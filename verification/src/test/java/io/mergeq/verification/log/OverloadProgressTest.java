@@ -24,23 +24,6 @@ class OverloadProgressTest {
     private VirtualFarm farm;
 
     @Test
-    void passingProbesOfSuspectedConflictsEnd() {
-        createFarm(
-                1,
-                run -> run.targets().stream()
-                        .anyMatch(target -> run.tree().containsAll(List.of("first-" + target, "second-" + target))));
-        farm.submitChanges("valid", 8, 3);
-        for (int index = 0; index < 6; index++) {
-            farm.submitChange("first-pair" + index, "pair" + index);
-            farm.submitChange("second-pair" + index, "pair" + index);
-        }
-
-        runUntil(this::isQueueEmpty, 120);
-
-        assertThat(farm.listChanges(FinalState.FAILED)).hasSize(6);
-    }
-
-    @Test
     void defectiveUrgentChangesFail() {
         createFarm(1, run -> run.targets().stream().anyMatch(run.tree()::contains));
         farm.submitChanges("valid", 12, 3);

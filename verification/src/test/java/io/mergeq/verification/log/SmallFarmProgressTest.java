@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The whole planner ends every change of a {@link RandomSmallWorkload}, and its policy does so without the progress guard. */
 class SmallFarmProgressTest {
@@ -54,6 +55,23 @@ class SmallFarmProgressTest {
         }
 
         assertThat(assertDrains(records).landed()).isEqualTo(24);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6, 7, 8})
+    void passingProbesOfSuspectedConflictsEnd(int pairCount) throws IOException {
+        List<Map<String, Object>> records = new ArrayList<>(List.of(RandomSmallWorkload.createHeader(0, 1)));
+        records.get(0).put("report_failed_targets", false);
+        for (int index = 0; index < 8 + 2 * pairCount; index++) {
+            String target = index < 8 ? "valid" + index % 3 : "pair" + index / 2;
+            List<Object> defects = index > 8 && index % 2 == 1
+                    ? List.of(Map.of("target", target, "with", "c" + (index - 1)))
+                    : List.of();
+            records.add(RandomSmallWorkload.createChange(
+                    index, 60.0 * index, List.of(target), Map.of("duration_s", 600, "defects", defects)));
+        }
+
+        assertThat(assertDrains(records).failed()).isEqualTo(pairCount);
     }
 
     private Metrics assertDrains(List<Map<String, Object>> records) throws IOException {
