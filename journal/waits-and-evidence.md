@@ -62,7 +62,7 @@ A second variant ends the breakage without a fix. With `-Dliveness.rulesVersion=
   A higher limit only moves the case, and the wait ends with the repair.
 - A long slowdown [fails a valid change](bugs/verdict-split-check-fails-valid-change.md) if no earlier pass shows that its build can fit into the timeout.
   A slowdown of any length gives the same results as a build that is too large. That one must become final, so each rule fails a valid change in some slowdown. The verdict names the timeout as the remedy.
-- A pass on some targets makes a worker trusted for all, also if the build had only ignored paths. That matters only for the second failure, so a valid change still needs a flake or two bad workers to fail.
+- A pass on some targets makes a worker trusted for all. That matters only for the second failure, so a valid change still needs a flake or two bad workers to fail.
 - With one worker, `builds_lost` cannot require losses on several, and on an idle queue it cannot require passes of other changes. Release 0.4 promised both, and left such changes pending forever.
 
 ## Cost

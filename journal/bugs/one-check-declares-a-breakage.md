@@ -5,6 +5,7 @@ failing worker, the mainline is reported as broken until the next check passes.
 
 With one failing worker and one defect that has two to five dependents, that happened in 8 of 160 simulated cases. No valid change failed or stayed pending.
 
-**No fix was tried.** Counting only failures without a common suspect would remove it, but delays the detection of a real breakage in a busy package, where most builds share dependencies. That needs the incident workloads to be measured again.
+**One fix was tried, and undone.** Counting the failures only if no pending change is in all of their trees still left false breakages for two of the test's eight workers. Their cause was not examined.
+It would also delay the detection of a real breakage in a busy package, where most builds share dependencies.
 
 **Test.** `FlakyMainlineTest.failingWorkerAndOneDefectDoNotBreakTheMainline` is expected to fail.
