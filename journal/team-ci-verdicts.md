@@ -71,3 +71,8 @@ Each was rejected by argument alone; none was tried. The bugs are open.
 | `gitea-writer-pushes-fence-and-runs` | Discard a run whose branch has moved | Results are read for the recorded commit, so a move changes no verdict. The writer's own run is not charged either way |
 | `release-branch-unprotected` | Admit nothing until the protection is verified | Queues of unprotected branches that work today would stop at the upgrade |
 | `ci-staged-pipeline-keeps-slot` | `connect` refuses without a statement of how runs end | Every existing `connect` command without these options would fail. The failure now counts at once, and `ci_run_stuck` names the option |
+
+## The scenario with groups and a restore
+
+`fault-tests/run team-ci --require-groups --restore` has not passed yet. With `--github --pipeline STAGED` and 16 pull requests it reached the backup, to which it gave a wrong option.
+That is corrected, but the steps after it and the audits have never run. The run on Gitea and Buildbot was stopped before the backup.

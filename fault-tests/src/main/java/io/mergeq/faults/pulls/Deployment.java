@@ -269,6 +269,15 @@ final class Deployment implements Closeable {
                         arguments, List.of("--data-dir=" + getClusterDirectory().root())));
     }
 
+    /** Runs a client command as the cluster's administrator, and returns its output. */
+    String runClientCommand(String... arguments) {
+        return Programs.runMergeq(
+                launcher,
+                Iterables.concat(
+                        List.of(arguments),
+                        List.of("--config=" + getClusterDirectory().root().resolve("client.yaml"))));
+    }
+
     @Override
     public void close() throws IOException {
         resources.close();

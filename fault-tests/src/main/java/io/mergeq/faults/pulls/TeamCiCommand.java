@@ -234,7 +234,7 @@ public final class TeamCiCommand implements Callable<Integer> {
     /** The restored cluster has no record of the runs that are open at its start. */
     private void restoreDuringRuns(Path backup, Deployment deployment, TestCi ci, TeamCiWorkload workload)
             throws IOException {
-        deployment.runMergeq(List.of("backup", backup.toString()));
+        deployment.runClientCommand("backup", backup.toString());
         long startMs = System.currentTimeMillis();
         workload.setChecksBlocked(true);
         List<TestPullRequest> pullRequests = workload.queueValidPullRequests(deployment, "restored", budget);
@@ -245,10 +245,10 @@ public final class TeamCiCommand implements Callable<Integer> {
         deployment.runMergeq(List.of("cluster", "down"));
         deployment.runMergeq(List.of("restore", backup.toString()));
         deployment.runMergeq(List.of("cluster", "up"));
-        deployment.runMergeq(List.of("resume"));
+        deployment.runClientCommand("resume", "--all-queues");
         deployment.waitUntil(
                 "the adoption of a run",
-                () -> deployment.runMergeq(List.of("events")).contains("run_adopted"));
+                () -> deployment.runClientCommand("events").contains("run_adopted"));
         workload.setChecksBlocked(false);
         pullRequests.forEach(TestPullRequest::expectMerged);
     }
