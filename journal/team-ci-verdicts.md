@@ -75,4 +75,4 @@ Each was rejected by argument alone; none was tried. The bugs are open.
 ## The scenario with groups and a restore
 
 `fault-tests/run team-ci --require-groups --restore` has not passed yet. With `--github --pipeline STAGED` and 16 pull requests it reached the backup, to which it gave a wrong option.
-That is corrected, but the steps after it and the audits have never run. The run on Gitea and Buildbot was stopped before the backup.
+That is corrected. On Gitea and Buildbot, `--pull-requests 1 --budget 2 --fault-interval-s 0 --restore` passes all audits, with at most 2 runs at once. A run there with 30 pull requests and three kills was stopped 3 minutes after the last kill, unfinished.
