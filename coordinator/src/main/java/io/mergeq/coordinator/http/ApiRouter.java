@@ -9,6 +9,7 @@ import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.auth.Authenticator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -25,6 +26,7 @@ final class ApiRouter {
     private final RequestLimit blockingReads = new RequestLimit(ApiLimits.MAX_REQUESTS_IN_FLIGHT, "requests");
     private final RequestLimit anonymousRequests = new RequestLimit(MAX_ANONYMOUS_REQUESTS, "anonymous requests");
     private final WaitLimit waits = new WaitLimit();
+    private final Semaphore discardPermits = new Semaphore(WaitLimit.MAX_COUNT_PER_SOURCE);
     private Runnable changeRouteCheck = () -> {};
 
     /** Serves one route. */
@@ -126,6 +128,7 @@ final class ApiRouter {
     private void serveRequest(
             Context context, ApiCall call, Handler handler, RequestLimit limit, String... parameterNames) {
         limit.acquirePermit();
+        ApiException refusal = null;
         try {
             call.checkParameters(parameterNames);
             Object result = handler.handleCall(call);
@@ -140,10 +143,25 @@ final class ApiRouter {
             if (e.getCode() != ErrorCode.REQUEST_TOO_LARGE && e.getCode() != ErrorCode.OVERLOADED) {
                 throw e;
             }
-            Responses.writeFailureAndDiscardBody(e, context);
+            refusal = e;
         } finally {
             bodyReader.releaseBody(context);
             limit.releasePermit();
+        }
+        if (refusal != null) {
+            writeRefusal(refusal, context);
+        }
+    }
+
+    /** The rest of the body may stall, so its discard holds no permit of other requests. */
+    private void writeRefusal(ApiException refusal, Context context) {
+        if (!discardPermits.tryAcquire()) {
+            throw refusal;
+        }
+        try {
+            Responses.writeFailureAndDiscardBody(refusal, context);
+        } finally {
+            discardPermits.release();
         }
     }
 }

@@ -88,8 +88,10 @@ class SlowClientTest {
     }
 
     @Test
-    void stalledLargeUploadsOfOneUserLeavePermitsForOtherWrites() throws IOException {
-        HttpRequest request = server.createBuilder("/v1/changes", "alice").build();
+    void stalledLargeUploadsOfOneUserLeavePermitsForOtherWrites() throws IOException, InterruptedException {
+        HttpRequest request = server.createBuilder("/v1/changes", "alice")
+                .POST(HttpRequest.BodyPublishers.ofString("[]"))
+                .build();
         String authorization = request.headers().firstValue("Authorization").orElseThrow();
         try (Closer closer = Closer.create()) {
             for (int index = 0; index < ApiLimits.MAX_REQUESTS_IN_FLIGHT; index++) {
@@ -104,10 +106,11 @@ class SlowClientTest {
                 assertThat(socket.getInputStream().read()).isEqualTo('H');
             }
 
-            assertThat(server.client
-                            .submitChange(ServerFixture.createRequest("a", "x"))
-                            .id())
-                    .isEqualTo("a");
+            // A client with retries would outlast the uploads' idle timeout.
+            assertThat(HttpClient.newHttpClient()
+                            .send(request, HttpResponse.BodyHandlers.ofString())
+                            .body())
+                    .contains("must be one JSON object");
         }
     }
 
