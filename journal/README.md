@@ -21,10 +21,14 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 - [Estimating land times](land-time-estimate.md)
 - [A budget far above the load](large-budgets.md)
 - [Telling a broken mainline from a defective change](mainline-checks.md)
+- [Both failures of a verdict must match](matching-evidence.md)
 - [Returning to the order of acceptance](order-of-acceptance.md)
 - [Dependencies as per-target order](per-target-order.md)
+- [One limit on the memory of all planners](planner-memory.md)
 - [Planner speed](planner-speed.md)
 - [Fitting the policy](policy-fit.md)
+- [The progress guard](progress-guard.md)
+- [Why the policy stalled on few slots](progress-in-the-policy.md)
 - [Moving urgent changes](urgent-moves.md)
 - [Reviewing the verdict rules](verdict-rules.md)
 - [Verdicts on the leader](verdicts-on-the-leader.md)
@@ -43,6 +47,7 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 - [Many queues on one coordinator](many-queues.md)
 - [A coordinator without a further repository's file](missing-repository-file.md)
 - [Listing one queue's history](queue-history-index.md)
+- [A queue's identity, and the scopes of controls](queue-identity.md)
 - [Who sees a queue](queue-permissions.md)
 - [What limits the latency of several queues](queues-latency-limits.md)
 - [Verdicts when many queues share many workers](trust-across-queues.md)
@@ -100,6 +105,7 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 - [Ending a build's process tree](build-watchdog.md)
 - [Builds in CI jobs, and live logs](ci-jobs.md)
 - [The fixed costs of a build and of a client command](fixed-costs.md)
+- [What a recipe needs before it passes](recipe-evidence.md)
 - [Required jobs](required-jobs.md)
 - [Confining submitted code](sandbox.md)
 - [Reporting every failure of a build command](shell-commands.md)
@@ -110,6 +116,7 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 
 ## Code hosts and the team's CI
 
+- [An approval and a label belong to one base and one diff](approvals-and-bases.md)
 - [Landing only what an approved diff showed](approved-diffs.md)
 - [Sending the code host requests only for what has changed](code-host-load.md)
 - [Pull requests of several branches and repositories](pull-request-routing.md)
@@ -120,6 +127,7 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 - [The driver of runs on the team's CI](team-ci-driver.md)
 - [Setting up the team's CI, and the scenario that proves it](team-ci-setup.md)
 - [Pipelines that stop at a failed stage](team-ci-stages.md)
+- [The verdict and the slot of a run on the team's CI](team-ci-verdicts.md)
 
 ## Clients, the page and operations
 

@@ -1,58 +1,166 @@
 # Open bugs and their accounts
 
-[Known issues](../docs/known-issues.md) describes these for users. Each account says what was tried, and names its test.
+The [README](../README.md#known-issues) describes these for users. Models found or listed all of them. Severity 1 is lost data, wrong content, a wrong verdict, an exceeded budget or a security hole;
+2 is a crash, a stall or a false refusal; 3 is a wrong answer that decides nothing. An empty last column means that no fix was tried for release 0.7.
 
-| Name | What happens |
-| --- | --- |
-| [`k28-false-rejections`](bugs/k28-false-rejections.md) | Flakes can fail a valid change, and an intermittent defect can land |
-| [`k11-second-fault`](bugs/k11-second-fault.md) | The queue stops, without loss, if one of three coordinators dies while another is starting or demoted, or if one of five restarts within 5 s of the death of two. No safe fix exists |
-| [`k38-starved-cluster`](bugs/k38-starved-cluster.md) | Coordinators without enough CPU are unavailable, or leave slots empty when thousands of builds end each second. No fix exists |
-| [`k25-late-pause`](bugs/k25-late-pause.md) | A delayed pause or drain without `control_version` undoes a later resume or undrain |
-| [`k36-early-stamps-and-checkpoints`](bugs/k36-early-stamps-and-checkpoints.md) | Events can be stamped early after a restart of all coordinators, if one is dead and another's clock is behind |
+## Stalls and verdicts
 
-Some fixes leave rarer cases, which their accounts describe:
+| Name | Severity | What happens | Tried |
+| --- | --- | --- | --- |
+| `short-outage-fails-valid-change` | 1 | A target that breaks and recovers between two checks, or two short outages of one platform, fail a valid change. (failure-attribution.md (exact rules)) |  |
+| `job-repair-passes-on-broken-worker` | 1 | A worker on which only one job is broken lets a change that replaces that job land. (bugs/builds-known-k23-fix-of-jobs-cannot-land.md) |  |
+| `slowdown-fails-unbuilt-change` | 1 | A long slowdown fails a valid change if no such build has ever fit into the timeout. (waits-and-evidence.md#limits) |  |
+| `brief-full-disk-fails-valid-change` | 1 | A disk or quota that fills and empties between two samples, with no error text, counts as a failure. (bugs/builds-full-cache-fails-valid-changes.md) |  |
+| `cached-tests-pass-check` | 1 | With a build tool that mergeq does not know, a check of the mainline passes from cached results, and a valid change is blamed. (docs/operators/builds.md#caches) |  |
+| `lagging-mirror-lacks-tag-or-lfs` | 1 | Behind a lagging mirror a build lacks a newer tag, and a missing LFS object fails a valid change. (bugs/builds-stalled-mirror-fails-changes.md) |  |
+| `urgent-contained-loses-at-resume` | 1 | A contained branch that becomes urgent just before `resume` loses to its container. |  |
+| `stack-child-lands-alone-in-upgrade` | 1 | During the upgrade to 0.6, one force-push can make a stack child land without its parent. (feature-interactions.md) |  |
+| `groups-order-lost-after-restart` | 1 | A restarted planner keeps no order if recent arrivals are many, and a change outside the model (1,000 on one target) can be overtaken on its other targets. (groups-order.md#limits) |  |
+| `backlog-stalls-under-restarts` | 2 | A backlog in groups needs about four rounds between restarts of the planner to progress. (groups-order.md#limits) |  |
+| `hook-search-restarts` | 2 | Finding the change that a hook refuses takes about nine pushes and restarts at each failover; the audit's `five-coordinators` took 195 s against 180. (audit.md#audit-of-release-06) |  |
+| [`one-check-declares-a-breakage`](bugs/one-check-declares-a-breakage.md) | 2 | One failed check on a failing worker, or flakes, mark the mainline broken and hold changes. (bugs/one-check-declares-a-breakage.md; flaky-or-broken.md) | Requiring no common suspect did not remove it |
+| `low-priority-burst-delays-verdict` | 2 | In a burst of low priority, a failing normal change waits hours for its verdict. (low-priority.md#a-cost) |  |
+| `k23-unstaffed-job-repair` | 2 | If no worker has a job's labels, the repair of that job cannot land. (bugs/builds-known-k23-fix-of-jobs-cannot-land.md) |  |
 
-- [Landed content](bugs/git-removed-direct-push-lands-again.md): a new branch lands again a commit that a force-push removed before any coordinator saw it. No fix exists.
-  A revert of only some lines of one inserted block, or of some words of a line that was edited since, [counts as an edit](lost-edits.md#limits).
-- [Hooks](bugs/git-scanner-outage-fails-valid-change.md): the outage of a hook's scanner fails a valid change if the hook still accepts files that it does not scan. No fix exists.
-- [Approvals](bugs/pulls-k5-empty-approval-lands.md): the approval of an empty diff counts if the code host loses both the push that emptied it and the one that restored it, and no webhook reports the review.
-- [Pull requests](bugs/clients-gitea-message-differs.md): the subject of an AGit pull request lacks the topic that the merge button names, because Gitea's API omits it.
-- [Verdicts](waits-and-evidence.md#limits): a long slowdown fails a valid change if no such build has ever fit into the timeout, and a failing change behind three or more changes that are held for the mainline waits for the repair.
-  A healthy worker is [quarantined](bugs/healthy-workers-quarantined.md) until a check passes if five unrelated builds in a row fail only there.
-- [Remotes](remote-rollback.md): a landing that the git server has lost is still reported as landed until the next fetch. An object that a lagging Git LFS mirror lacks fails the build, and a build behind a lagging mirror can lack the newest tags.
-  A leader that can fetch but not push, or that alone cannot reach the CI system, [keeps leading](leader-fitness.md).
-- [Code hosts](bugs/pulls-paged-timeline.md): on a Gitea that pages by default, 50 or more pending review comments can hide an event of the timeline.
-  Shadow mode can [misattribute](bugs/pulls-shadow-blames-update-branch.md) a direct push after an update by rebase.
-- Order: a later change can win a conflict in the cases listed there. A contained branch that becomes urgent just before `resume` can lose to its container, and a flaky test rarely marks the mainline broken.
-- [Reverts](lost-edits.md#limits): the revert of a directly pushed commit is not checked, and a few refusals print no command.
-- [Failovers](remote-rollback.md): a paused leader can land an abandoned push if the git server also moves back. A test restore without a code host still launches CI jobs.
-- [Upgrades](feature-interactions.md): until every coordinator runs 0.6, a stack child can land without its parent after a force-push that lands a branch containing that parent.
-- Build commands: a few valid ones fail every build, such as `$(xargs -I% grep ...)` without a match, or `eval "$(cat functions.sh)"` with a hyphen in a function's name.
-- [Fault tests](bugs/worker-crash-stops-speculation.md#the-scenario-can-report-a-path-that-awaits-a-confirmation): `fault-tests/run dead-worker` can fail for a path whose change only awaits the confirmation of a failure.
-- [Jobs](bugs/builds-known-k23-fix-of-jobs-cannot-land.md): if no worker has the labels of a job that applies to all targets, its repair lands only once you give those labels to a worker. No safe fix exists.
-- Test results: groups and probes skip no targets, and a new build command in the workers' own configuration voids no pass. Uploaded reports are not masked.
-  With Bazel, a [silent crash](bugs/results-quarantine-excuses-other-failures.md) goes unnoticed if a quarantined test failed in the same run. The npm recipe applies the quarantine only to a script that ends with Jest.
-  A Maven module [cannot use a file](bugs/results-maven-skipped-tests-write-output.md) that a dependency's test writes into its JAR.
-- Groups: of two changes that fail only together, the later one [can win](groups-order.md#limits) under sustained overload, or after two flakes.
-  With under 64 slots, a burst with many conflicts drains 20 to 30% slower than without groups. A stack child never lands in one group with its parent, and a group has the timeout of a single build. Failed groups are missing from a target's slot time.
-  A queue with over 32 slots forms no groups if its failures name no target. While it forms groups, the planner ignores hints, "may conflict with" can omit the real partner, and probes [fill the free slots](bugs/groups-fix-shares-its-probe.md) while the mainline is broken.
-- Your team's CI: after a restore, no queue funds a build until every queue that uses a CI has listed its branches.
-  Without `--ci-fail-fast` or `--ci-timeout`, each failed run of a pipeline that skips its later checks keeps its slot until you release it. A check that never reports blocks the change that would remove it.
-  The [loss of a single run's runner](bugs/ci-lost-runners-count-as-failures.md) counts like a flake. If a restore of the git server loses a push that no leader has recorded, its runs [can exceed the budget](bugs/restored-code-host.md#limit).
-  On Gitea, any writer can push the runs' branches, and with `--ci-account` also the fence. `mergeq verify` checks such runs only in the event log.
-- Queues: a new release branch is protected only after `mergeq connect` runs again.
-  During a burst of thousands of changes of low priority, a later change that fails on their targets can [wait hours](low-priority.md#a-cost) for its verdict. The check that keeps a submodule from naming another repository of the cluster misses a former name.
-  A force-push of a branch other than the default [counts only for its own queue](force-pushes-across-branches.md). Only `mergeq submit` in a clone detects a backport without `--queue`. `mergeq rollback --push` cannot recreate a branch.
-  Pull requests with one head commit share one status. After a start from old disks, a further queue's fence is read only once the queue has work.
-- [Storage](bugs/ops-K20-empty-majority.md): a majority of old disks, or of empty ones whose configuration directories are read-only, goes undetected without a repository, or if only the last minute's requests are lost.
-  A single coordinator can [replay a rare landing](bugs/k21-diverged-replica-serves.md) of release 0.3 differently.
-- One check on a failing worker can [mark the mainline broken](bugs/one-check-declares-a-breakage.md).
-- The [audit](audit.md) can report a slow drain in `five-coordinators` with git, and an early `queue_full` in `limits`.
-- Controls: a late push can land inside a [freeze](freeze-windows.md), and a [revert](revert-command.md) can miss its urgency. A waiting pull request's status can [outlive its label](bugs/pulls-waiting-status-outlives-label.md).
+## Defects that pass: recipes, quarantines and skipped targets
+
+| Name | Severity | What happens | Tried |
+| --- | --- | --- | --- |
+| [`uploaded-reports-unmasked`](bugs/uploaded-reports-unmasked.md) | 1 | A secret outside the environment of `mergeq ci upload`, or in a test's name in a raw upload, reaches the queue's readers | Narrowed |
+| [`results-quarantine-covers-other-module`](bugs/results-quarantine-covers-other-module.md) | 1 | A quarantine without targets excuses a test of the same name in another target | Narrowed |
+| [`results-reuse-skips-later-step`](bugs/results-reuse-skips-later-step.md) | 1 | A team's own script that reports `passed` before its last step lets a rebuild skip that step | Narrowed |
+| [`shell-rare-idioms-fail`](bugs/shell-rare-idioms-fail.md) | 2 | `$(xargs -I@ grep ...)` without a match fails every build | Narrowed |
+
+## The team's CI and code hosts
+
+| Name | Severity | What happens | Tried |
+| --- | --- | --- | --- |
+| `restored-host-exceeds-ci-budget` | 1 | If a restore of the git server loses a push whose reply no leader recorded, its runs lose their slots and the CI exceeds the budget. (bugs/restored-code-host.md#limit) | [Argued against](team-ci-verdicts.md#proposed-fixes-that-were-not-built), not tried |
+| [`ci-options-break-budget`](bugs/ci-options-break-budget.md) | 1 | A wrong `--ci-fail-fast` or `--ci-timeout` exceeds the budget until a released run shows it, again under each leader. A CI that ignores `[skip ci]` builds every fence | Narrowed |
+| [`ci-lost-runners-count-as-failures`](bugs/ci-lost-runners-count-as-failures.md) | 1 | The loss of one CI runner counts as a failure, so one further flake fails a valid change. (bugs/ci-lost-runners-count-as-failures.md) | [Argued against](team-ci-verdicts.md#proposed-fixes-that-were-not-built), not tried |
+| `empty-approval-without-webhook` | 1 | An approval of an empty diff counts if the host loses two records of pushes and the review's webhook. (bugs/pulls-k5-empty-approval-lands.md) | [Argued against](team-ci-verdicts.md#proposed-fixes-that-were-not-built), not tried |
+| `private-app-status-unpinned` | 1 | On GitHub, a private App's commit status may satisfy a check pinned to another App (by reading; never run on GitHub). (leads-code-hosts.md) | [Argued against](team-ci-verdicts.md#proposed-fixes-that-were-not-built), not tried |
+| `gitea-writer-pushes-fence-and-runs` | 1 | On Gitea, a writer can move a run's branch or the fence, and so stop the queue or start an uncharged run | Narrowed |
+| `release-branch-unprotected` | 1 | A new branch that matches a pattern gets a queue but no protection until `connect` runs again, and any writer can overwrite its fence. (pull-request-routing.md) | [Argued against](team-ci-verdicts.md#proposed-fixes-that-were-not-built), not tried |
+| [`unconnected-queue-takes-branches`](bugs/unconnected-queue-takes-branches.md) | 1 | A further repository's queue that is added without `--code-host` lands branches without review until a coordinator has its file | Narrowed |
+| [`ci-merged-base-deleted-lands-on-main`](bugs/ci-merged-base-deleted-lands-on-main.md) | 1 | By reading: without required approvals, a pull request on a feature branch that gained commits after its landing, and is then deleted, lands those commits | Narrowed |
+| [`extern-late-job-of-same-name`](bugs/extern-late-job-of-same-name.md) | 1 | A workflow that the host creates only after all others of its push have ended is missed | Narrowed |
+| [`extern-early-failure-status-frees-slot`](bugs/extern-early-failure-status-frees-slot.md) | 1 | Without `--ci-cancel-request`, a CI other than TeamCity that posts `failure` before a build's end can exceed the budget | Narrowed |
+| `ci-staged-pipeline-keeps-slot` | 2 | With default options, each failed run of a staged pipeline keeps its slot, so a few defective changes stop the queue. (team-ci-stages.md) | [Argued against](team-ci-verdicts.md#proposed-fixes-that-were-not-built), not tried |
+| `ci-silent-check-blocks-removal` | 2 | A check that never reports blocks the change that removes it, and the remedy is a direct push. (bugs/review-groups-and-team-ci.md) |  |
+| [`connect-locks-a-copy`](bugs/connect-locks-a-copy.md) | 2 | On GitHub, `connect` can protect a copy of the repository that has the same tips | Narrowed |
+| [`ci-early-verdict-refuses-uploads`](bugs/ci-early-verdict-refuses-uploads.md) | 2 | New in 0.7: reports that are uploaded after a required check has failed are stored, but neither named by `explain` nor ranked | Narrowed |
+| [`ops-restore-fails-landed-pull-request`](bugs/ops-restore-fails-landed-pull-request.md) | 2 | If a restore loses the landing of a parent, its stacked pull request needs a new approval | Narrowed |
+| `review-comments-hide-event` | 3 | On a Gitea that pages by default, 50 pending review comments can hide an event, such as a dependency. (bugs/pulls-paged-timeline.md) |  |
+| [`pulls-waiting-status-outlives-label`](bugs/pulls-waiting-status-outlives-label.md) | 3 | A pull request unlabelled while nobody leads keeps "Not queued yet". (bugs/pulls-waiting-status-outlives-label.md) |  |
+| [`shared-head-shares-status`](bugs/shared-head-shares-status.md) | 3 | Two queued pull requests with one head commit overwrite each other's status | Narrowed |
+| [`ci-quarantine-failures-never-counted`](bugs/ci-quarantine-failures-never-counted.md) | 3 | On the team's CI, a quarantined test that always fails shows 0 consecutive failures |  |
+| [`pulls-method-switch-keeps-merge-message`](bugs/pulls-method-switch-keeps-merge-message.md) | 3 | After a change of the merge method, pending pull requests land with the other method's message |  |
+
+## Git, restores and recovery
+
+| Name | Severity | What happens | Tried |
+| --- | --- | --- | --- |
+| [`revert-of-direct-push-unchecked`](bugs/revert-of-direct-push-unchecked.md) | 1 | A branch built on a reverted direct push lands without that content, unless it is the pusher's own, is submitted after the revert, and the revert names the commit | Narrowed |
+| `partial-revert-counts-as-edit` | 1 | After a revert of some lines of an inserted block, or of words of an edited line, a dependent branch lands without them. (lost-edits.md#limits) |  |
+| `edit-applies-twice` | 1 | One edit in two commits (a child of an amended parent, or a re-applied revert in other files) can land twice. (landed-content.md#undecidable) |  |
+| `paused-leader-lands-abandoned-push` | 1 | A paused leader lands a push that the cluster had abandoned, if the git server moves back to exactly the fence that it expects. (remote-rollback.md#limits) |  |
+| [`git-scanner-outage-fails-valid-change`](bugs/git-scanner-outage-fails-valid-change.md) | 1 | A hook whose scanner is down, but that accepts unscanned files, fails a valid change. (bugs/git-scanner-outage-fails-valid-change.md) |  |
+| `restored-container-false-conflict` | 1 | If a restored queue finds a contained change already on the mainline, its container fails as `merge_conflict`. (bugs/verdict-contained-fix-never-lands.md) |  |
+| `ops-K20-old-or-empty-majority` | 1 | A majority of old disks, or of empty ones beside read-only configuration, silently loses acknowledged requests if there is no repository or only the last minute is lost. (bugs/ops-K20-empty-majority.md) |  |
+| `old-disks-further-fence-unread` | 1 | After a start from old disks, a further queue's fence is read only once it has work, and a cluster that cannot reach the remote serves requests meanwhile. (open-bugs.md; storage-recovery.md) |  |
+| `restore-leaves-further-fence` | 1 | `restore` continues if it cannot take a further queue's fence. The old cluster lands there if it runs 0.6, or cannot read its own repository's fence within 2 s | Narrowed |
+| `restore-confirms-cancelled-pull-request` | 1 | A pull request cancelled just before the cluster was lost confirms itself after the restore and lands; so can one whose removed landing was pruned. (bugs/k19-restore-forgets-cancellations.md; bugs/git-landing-removed-before-restore.md) |  |
+| `test-restore-acts-on-production` | 1 | A test restore takes the repository from the running cluster, launches CI jobs and sends notifications unless the operator edits five things; a replaced cluster writes for 10 s more. (bugs/ops-test-restore-writes-pull-requests.md) |  |
+| `restore-waits-for-every-ci-queue` | 2 | After a restore, no queue builds until every queue with a CI has reached its git server. (team-ci-driver.md) |  |
+| `replica-without-fence` | 2 | If a replica has no fence and the leader lacks the tip, landing stops with "another repository" and names no lost change; a rollback just after a direct push counts as a force-push. (remote-rollback.md) |  |
+| `lost-edit-false-refusals` | 2 | About 5% of ordinary child branches are refused, and so is any patch of one file over 32 MiB. (lost-edits.md) |  |
+| `backport-and-rollback-gaps` | 3 | Only `submit` in a clone warns of a backport without `--queue`, and `rollback --push` cannot recreate a branch. |  |
+| [`landing-partial-reland-cannot-be-reverted`](bugs/landing-partial-reland-cannot-be-reverted.md) | 3 | New in 0.7: after an amended revert of a revert, `mergeq revert` says "already reverted" |  |
+
+## Queues, controls and access
+
+| Name | Severity | What happens | Tried |
+| --- | --- | --- | --- |
+| [`late-push-lands-in-freeze`](bugs/late-push-lands-in-freeze.md) | 1 | A push that takes far longer than the leader's recent ones can land inside a freeze. `status` does not name the wait before a window | Narrowed |
+| [`freeze-shifted-by-clocks`](bugs/freeze-shifted-by-clocks.md) | 1 | Wrong or suspended clocks shift the ends of timed pauses, and freezes while all clocks are wrong | Narrowed |
+| [`submodule-former-name`](bugs/submodule-former-name.md) | 1 | `.lfsconfig` can name another repository by its former name. So can a submodule, through a redirecting server or before that repository has a fence | Narrowed |
+| [`access-submit-lands-other-repositorys-branch`](bugs/access-submit-lands-other-repositorys-branch.md) | 1 | In an unknown clone that lacks the branch, and whose remotes lack it or do not answer, `submit` is unchecked, as outside a clone | Narrowed |
+| [`access-submodule-fence-check-stops-landing`](bugs/access-submodule-fence-check-stops-landing.md) | 2 | New in 0.7: with several repositories, builds fail if a submodule has or had any merge queue and `readable_repositories` lacks it | Kept, because it is the check of `submodule-former-name` |
+
+## At the limits
+
+| Name | Severity | What happens | Tried |
+| --- | --- | --- | --- |
+| `builds-outlive-their-slot` | 1 | A Docker container, or a build on a suspended or cloned machine, keeps running after its slot is released. (manual-limits.md rows 15 and 16) |  |
+| [`limits-change-list-blocks-all-reads`](bugs/limits-change-list-blocks-all-reads.md) | 2 | `cancel --author` fails on a backlog with shared targets, because listing is quadratic |  |
+| [`limits-confirm-stalls-cluster`](bugs/limits-confirm-stalls-cluster.md) | 2 | `confirm` after a restore stalls all queues and fails |  |
+| `state-thread-scans-backlog` | 2 | By reading: each start of a check parses every pending payload (`AddedDependencies`), each lander step scans all pending changes and queues (`LandingState`), and each command scans all suspects (`HoldManager`). `FundBuild` costs targets times dependencies, and once delayed a submission by 10 s. |  |
+| `full-heap-never-exits` | 2 | A coordinator with a full heap collects garbage without exiting, so no supervisor restarts it. A snapshot's installation holds the old and the new state at once. |  |
+| `statistics-time-out` | 2 | `statistics --since` took 2.7 to 5.2 s on 160,000 changes, and its client waits 3.2 s. A week at the brief's peak has 200,000. |  |
+| `faulty-repository-slows-others` | 2 | One faulty repository raised the p99 of other queues by 63%, in a run on four cores that was not repeated. (many-queues.md) |  |
+| `early-queue-full` | 2 | One below the limit, a submission can get `queue_full`; the audit's `limits` fails for it. (audit.md#audit-of-release-06) |  |
+| `build-exhausts-worker` | 2 | A build can use up its worker's memory and disk, and one that fills a shared disk waits instead of failing. (sandbox.md; bugs/builds-full-cache-fails-valid-changes.md) |  |
+| `code-cache-fills` | 2 | A coordinator under `-XX:TieredStopAtLevel=1`, which `mergeq demo` passes, once exited with a full code cache. |  |
+
+## Wrong displays
+
+| Name | Severity | What happens | Tried |
+| --- | --- | --- | --- |
+| `conflict-partner-not-named` | 3 | A regression: on `peak` and `layered`, a change that fails for a conflict names its partner, or has it among five candidates, in 63 of 128 cases. Release 0.5 had 99. |  |
+| `hold-reasons-hidden` | 3 | The API never returns the hold reasons `deferred`, `unverified` and `contained`, although the manual lists the first two. The audit was relaxed for that. |  |
+| `k36-early-stamps` | 3 | Events are stamped early after all coordinators restart with one dead and one clock behind. (bugs/k36-early-stamps-and-checkpoints.md) |  |
+| `second-receiver-not-notified` | 3 | A second failing receiver causes no notification. (notifications.md#limits) |  |
+| `wait-shows-time-for-failing-change` | 3 | `submit --wait` shows a time of landing for a doomed change, and a repeated `revert` hides that its pull request failed. |  |
+| `what-if-too-optimistic` | 3 | `budget --dry-run` is up to 32% off under overload or outages. (what-if.md) |  |
+| `statistics-mislead` | 3 | Statistics blame the budget for 30% of the latency with idle slots, and omit failed groups. (bugs/wait-for-budget-understated.md) |  |
+| `shadow-blames-update-branch` | 3 | Shadow mode attributes a direct push to a pull request updated by rebase. (bugs/pulls-shadow-blames-update-branch.md) |  |
+| `verify-blind-on-ci` | 3 | For runs on the team's CI, `verify` checks only the log. |  |
+| `stale-final-labels` | 3 | A change whose loss was accepted stays "lost" after its commit returns, and a button squash edited at once counts as closed. (remote-rollback.md; bugs/pulls-merged-by-button-is-cancelled.md) |  |
+| `wait-ends-on-one-500` | 3 | One status 500 ends `submit --wait` with one URL, and `in_progress` is repeated without limit. (leads-clients.md) |  |
+| [`page-revert-leaves-no-trace`](bugs/page-revert-leaves-no-trace.md) | 3 | A reverted change says "Landed. No action is needed.", and still has the button Revert |  |
+
+## Limits without a complete fix
+
+| Name | What happens | Why |
+| --- | --- | --- |
+| [`k28-false-rejections`](bugs/k28-false-rejections.md) | Repeated flakes fail a valid change (about 0.5 per `peak` run), and about half of the defects of the profile `intermittent` land. (bugs/k28-false-rejections.md) | No observer can tell n flakes from a defect. The rate can fall: apply the bound for flaky tests to targets without reports too. |
+| `removed-before-any-poll-lands-again` | A commit pushed and force-pushed away before any coordinator saw it lands again with a branch that has it. (bugs/git-removed-direct-push-lands-again.md) | Impossible on plain git: the remote looks as if the commit was never there. With a code host, record removals from the push webhook's old tip or Gitea's activity feed, which shadow mode already reads. |
+| `lost-landing-confirmed-until-fetch` | A landing that the git server lost is still reported as landed for 1 to 30 s. (remote-rollback.md#limits) | Cannot be closed: the server can lose it just after any check. Detection and `rollback --push` are the right design. |
+| `withdrawal-races-push` | A pull request closed, unlabelled or deleted between the last check and the push still lands. (bugs/pulls-deleted-branch-lands-unmerged.md) | Impossible: the host has no transaction over a label and a ref. What lands was approved and built. |
+| [`k11-second-fault`](bugs/k11-second-fault.md) | The queue stops if one of three coordinators dies while another starts or is demoted, or one of five restarts within 5 s of two deaths. (bugs/k11-second-fault.md) | Proven unavoidable while old disks are tolerated, and the brief allows the pause. |
+| [`k38-starved-cluster`](bugs/k38-starved-cluster.md) | Coordinators without CPU are unavailable or leave slots empty. (bugs/k38-starved-cluster.md) | Impossible: a majority must run. `CPUWeight` in the unit and a lower priority for local builds remove the usual cause. |
+| `k21-single-replay-differs` | A single coordinator can replay a rare landing of release 0.3 differently. (bugs/k21-diverged-replica-serves.md) | The old index is not stored, so exact replay is impossible. The effect is a later evaluation. Refusing a 0.3 log with entries after its snapshot would end it. |
+| [`k25-late-pause`](bugs/k25-late-pause.md) | A delayed pause or drain without `control_version` undoes a later resume. (bugs/k25-late-pause.md) | A pause must work without a prior read, and this errs on the safe side. The command line sends the version. |
+| `groups-later-change-wins` | With groups (the default of a new cluster), the later of two conflicting changes lands and the earlier one fails, under sustained overload or after two flakes. (groups-order.md) | The design allows overtaking a change that is held under overload, and the verdict is true on the mainline that resulted. The case of two flakes is `k28-false-rejections`. |
+| `held-changes-delay-verdict` | A failing change behind three or more changes held for the mainline waits for the repair. (waits-and-evidence.md#limits) | The wait is safe, and ends with the repair. |
+| [`healthy-workers-quarantined`](bugs/healthy-workers-quarantined.md) | Five unrelated failures in a row quarantine a healthy worker until a check passes. (bugs/healthy-workers-quarantined.md) | Indistinguishable until the check, which ends it. Accept it. |
+| `quarantined-test-hides-defect` | A change that really breaks a quarantined test lands. (docs/operators/test-results.md) | That is what a quarantine asks for. |
+| `undeclared-dependency-breaks-mainline` | Changes that share only an undeclared dependency are never built together and can break the mainline. (manual-limits.md row 5) | It cannot be seen without tracing what builds read. |
+| `trusting-options-forge-passes` | `--sandbox none`, writable paths, `--sandbox-network host`, `--pass-reuse trusted`, a CI job's token, or a change that edits its own test script or pipeline can forge or corrupt a result. (manual-limits.md rows 6 and 22; sandbox.md) | The defaults are safe, and each of these is an operator's explicit choice. |
+| `shell-hides-failure-residue` | An arithmetic error in a file sourced outside POSIX mode skips a command, and an invalid `grep` pattern counts as no match, so a build can pass. (bugs/field-commands-common-idioms.md; bugs/review-shell-hides-match.md) | Both equal plain Bash. |
+| `agit-subject-lacks-topic` | An AGit pull request's commit lacks the topic. (bugs/clients-gitea-message-differs.md) | The API lacks it. Accept it. |
+
+## Leads
+
+- The progress guard acted in 2 of 800 random workloads, with 16 slots and a chain of defects on one target. The policy's mistake was not found.
+- One valid change failed once in a simulated load of 296 changes in which intermittent defects land. It did not repeat, and was not examined.
+- With two workers, one of them behind a stalled mirror, the confirming build keeps going to the stalled one, and a verdict on builds of 1 s took 387 s.
+- By reading: final changes stay in the model of groups without a charge, and one wide change that lacks memory keeps later ones out of that model.
+- An exception in a build's start, a worker's message or a queue's tick is logged and stops nothing else, but shows no problem.
+- [`fault-tests/run dead-worker`](bugs/worker-crash-stops-speculation.md#the-scenario-can-report-a-path-that-awaits-a-confirmation) can fail for a path whose change only awaits the confirmation of a failure.
+  The [audit](audit.md) can report a slow drain in `five-coordinators` with git. `fault-tests/run team-ci` has [never passed with groups and a restore](team-ci-verdicts.md).
+
+## Limits that the manual states
+
+- Groups and probes skip no targets, and the npm recipe applies the quarantine only to a script that ends with Jest.
+- With under 64 slots, a burst with many conflicts drains 20 to 30% slower than without groups. A stack child never lands in one group with its parent.
+- A queue with over 32 slots forms no groups if its failures name no target. While it forms groups, the planner ignores hints, and probes [fill the free slots](bugs/groups-fix-shares-its-probe.md) while the mainline is broken.
 
 ## Tests that are expected to fail
 
-The accounts of older bugs name theirs.
+`known-bugs/run` runs one script for each of `access-submodule-fence-check-stops-landing`, `builds-repair-of-unstaffed-job`, `ci-early-verdict-refuses-uploads`, `ci-quarantine-failures-never-counted`, `k28-false-rejections`, `k38-starved-cluster`, `landing-partial-reland-cannot-be-reverted`, `limits-change-list-blocks-all-reads`, `limits-confirm-stalls-cluster`, `ops-restore-fails-landed-pull-request`, `pulls-method-switch-keeps-merge-message`.
+The accounts of older bugs name their tests. Most other bugs above have no such test.
 
 | Issue | Test | Account |
 | --- | --- | --- |
@@ -61,16 +169,6 @@ The accounts of older bugs name theirs.
 | A restore loses an unacknowledged push | CiSimulationTest.runsOfAnUnacknowledgedPushKeepTheirSlotsAfterARestoreOfTheGitServer | [Account](bugs/restored-code-host.md) |
 | The later change wins after two flakes, or under overload | BacklogConflictTest.earlierChangeWinsAfterTwoFlakesOrUnderOverload | [Account](groups-order.md) |
 | A lagging mirror lacks a newer tag | CheckoutContentTest.buildBehindALaggingMirrorHasATagThatIsNewerThanItsCommits | [Account](bugs/builds-stalled-mirror-fails-changes.md) |
-| A submodule uses a former name | SeveralRepositoriesTest.landedSubmoduleCannotNameAnotherRepositoryByItsFormerName | [Account](worker-repositories.md) |
-| A force-push of another queue's branch | RevertedContentTest.refusesCommitThatAForcePushRemovedFromAnotherQueuesBranch | [Account](force-pushes-across-branches.md) |
-| The revert of a direct push | RevertedContentTest.refusesChildOfRevertedDirectPush | [Account](lost-edits.md) |
 | A paused leader lands an abandoned push | RemoteRollbackTest.pausedLeaderDoesNotLandAnAbandonedIntentAfterARollback | [Account](remote-rollback.md) |
 | A stack child lands alone during the upgrade | InteractionTest.stackChildFailsWithItsParentUnderRulesVersion4 | [Account](feature-interactions.md) |
-| Bazel: a crash after a complete report | RecipeResultsIT.bazelExcusesOnlyQuarantinedFailures (the case late_crash) | [Account](test-results-path.md) |
-| `xargs -I% grep`, and `eval` with a hyphen | ShellScriptTest.runsRareIdiom | [Account](bugs/field-commands-common-idioms.md) |
-
-These have no such test:
-
-A lagging LFS mirror; a new build command in the workers' configuration; unmasked uploads; a partial revert; a leader that can fetch but not push; a lost landing until the next fetch;
-a check that never reports; an unprotected new release branch; one status for one head commit; Gitea's paged timeline; shadow mode after a rebase; an urgent contained branch before `resume`;
-a test restore that launches CI jobs; the wait behind low priority; a further queue's fence after old disks; and the listed limits of speed, display, access on Gitea and commands.
+| One check declares a breakage | FlakyMainlineTest.failingWorkerAndOneDefectDoNotBreakTheMainline | [Account](bugs/one-check-declares-a-breakage.md) |

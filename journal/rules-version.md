@@ -61,7 +61,7 @@ A second reader, a model, saw a change that `abbdee61` had failed for a containe
 ### Rules versions
 
 The log stores commands, not their results. If a new release changed a rule, replicas would disagree during an upgrade. The queue therefore has a replicated
-`rules_version`: 1 for releases 0.1 and 0.2, 2 for release 0.3, 3 for release 0.4, 4 for release 0.5, and 5 for release 0.6. The package `core.legacy` has the old rules.
+`rules_version`: 1 for releases 0.1 and 0.2, 2 for release 0.3, 3 for release 0.4, 4 for release 0.5, and 5 for release 0.6. Release 0.7 has version 6. The package `core.legacy` has the old rules.
 
 The leader raises the version once every coordinator supports the next one. Until then, a request that needs the new rules gets status 503. The
 version never falls, and an older release stops with an error.

@@ -90,3 +90,6 @@ Integration tests start 2.5 s apart, and the pool starts after the model checks.
 | A weight in an annotation | Not built. It would be a guess, and would go stale |
 | Start a class only while the load average is low | Not built. The average lags by a minute, and the order would differ from run to run |
 | Sample the process tree, and keep following orphans | Chosen |
+
+The first run took 947 s, with every `*IT` charged three slots for lack of a record. The load average stayed below 30 while clusters ran, and reached 36 among the short unit tests at the end.
+The classes used 13,100 s of CPU time. The busiest clusters use four cores, such as `GiteaRulesIT`, `GitFaultsIT` and `TokenRotationIT`.

@@ -2,7 +2,23 @@
 
 Each account has the symptom, the cause, the fix and its test.
 
+- [The removal of a queue hid its changes and events](access-deleted-branch-erases-history.md)
+- [In a clone, the first submission to a pattern's new branch was refused](access-first-submission-from-clone-refused.md)
+- [One hanging remote blocked the writes of every repository](access-hanging-remote-blocks-all-writes.md)
+- [A delayed attempt of `notifications discard` dropped later notifications](access-late-discard-drops-notifications.md)
+- [A delayed control undid a later one of another scope](access-late-resume-ends-wider-pause.md)
+- [Another queue overwrote the alias of an acknowledged id](access-other-queue-takes-acknowledged-id.md)
+- [An outage of the cluster's own remote stopped every repository's CI jobs](access-own-remote-stops-all-ci-jobs.md)
+- [A pattern silently skipped a branch with a long or non-ASCII name](access-pattern-skips-legal-branch.md)
+- [A queue that was added again acknowledged its predecessor's id](access-readded-queue-acknowledges-old-id.md)
+- [A queue that was added again said that reverted edits were on the mainline](access-readded-queue-calls-reverted-edits-landed.md)
+- [`revert` trusted commit messages](access-revert-trusts-commit-message.md)
+- [`submit` in a clone landed another repository's branch of the same name](access-submit-lands-other-repositorys-branch.md)
+- [The check of fences stopped builds that release 0.6 ran (partly intended)](access-submodule-fence-check-stops-landing.md)
+- [A submodule read the mirror of another repository](access-submodule-reads-mirror-of-other-repository.md)
+- [A refused control of all queues took effect in some](all-queues-control-is-partial.md)
 - [The audit counted its own start as a late release](audit-counts-its-own-start.md)
+- [Under Bazel, a quarantined failure hid a crash or an early stop](bazel-quarantine-hides-crash.md)
 - [An accepted command ran until its timeout](builds-accepted-command-fails-valid-change.md)
 - [A loop before `||` hid a failure](builds-ambiguous-command-accepted.md)
 - [The Bazel recipe missed the tool of an aspect in `.bazelrc`](builds-bazel-aspect-tool-missed.md)
@@ -50,9 +66,28 @@ Each account has the symptom, the cause, the fix and its test.
 - [`wait` hid a failed job](builds-wait-for-several-jobs.md)
 - [A change of 150,000 files stopped the worker](builds-wide-change-exhausts-worker-heap.md)
 - [Checks in advance filled a small budget](checks-in-advance-fill-the-budget.md)
+- [A rerun on Gitea Actions erased a failure](ci-actions-rerun-erases-failure.md)
+- [Deleting a release branch landed its backport on `main`](ci-deleted-base-lands-on-main.md)
+- [After `disconnect`, a status still said "Queued"](ci-disconnect-leaves-queued-status.md)
+- [After one failed check, the uploads of the run's other checks were refused](ci-early-verdict-refuses-uploads.md)
+- [Runs that could not be pushed took the whole budget](ci-hanging-remote-takes-all-slots.md)
 - [`CiJobsIT.duplicateAndLateJobsBuildNothingAcrossAFailover` failed once](ci-jobs-test-failed-once.md)
+- [A late "queued" status reopened a passed check](ci-late-queued-status-keeps-slot.md)
 - [A loss of all runners can count as evidence against a change](ci-lost-runners-count-as-failures.md)
+- [The backport of a deleted release branch landed on `main` if that branch had once been merged](ci-merged-base-deleted-lands-on-main.md)
+- [One refused cancellation stopped all later ones](ci-one-refused-cancel-blocks-others.md)
+- [A Buildbot buildset without requests kept its slot for ever](ci-open-buildset-keeps-slot.md)
+- [A wrong option freed slots without a bound](ci-options-break-budget.md)
+- [On the team's CI, a quarantined test that always fails shows 0 consecutive failures (open)](ci-quarantine-failures-never-counted.md)
+- [A queue's build command was never run beside a CI](ci-queue-build-command-ignored.md)
+- [An approval survived the recreation of its base](ci-recreated-base-keeps-approval.md)
+- [A protection's refusal said "No action is needed"](ci-refused-push-says-no-action.md)
 - [`mergeq ci release` did not find the runs of a further queue](ci-release-ignores-further-queues.md)
+- [A removed queue left its branches](ci-removed-queue-leaves-branches.md)
+- [A rerun by hand refuted a correct `--ci-fail-fast`](ci-rerun-disables-fail-fast.md)
+- [A protection rule `*` made `connect` refuse the CI](ci-star-rule-refuses-connect.md)
+- [The timeout released runs whose second check had not started](ci-timeout-frees-unstarted-check.md)
+- [A pull request without a valid approval reached the CI](ci-unapproved-tree-reaches-ci.md)
 - [A repeated branch submission landed a cancelled branch](client-cancelled-branch-lands.md)
 - [Two concurrent requests with one id and different commits were both acknowledged](client-concurrent-id-acknowledges-other-commit.md)
 - [Commands exited with status 0 although their output was lost](client-exit-0-without-result.md)
@@ -90,10 +125,23 @@ Each account has the symptom, the cause, the fix and its test.
 - [Two pipelines that fail in Bash passed](clients-shell-pipeline-hides-failure.md)
 - [An unlanded submodule commit chose the LFS server](clients-submodule-lfsconfig-not-landed.md)
 - [The repair of a pruned submodule commit could not land](clients-submodule-repair-refused.md)
+- [Every user saw other queues' jobs and the names of invalid files](cluster-route-names-other-queues.md)
+- [`connect` could protect a copy of the repository](connect-locks-a-copy.md)
 - [A control succeeded without an effect](control-succeeds-without-effect.md)
+- [A queue that was added again stopped if its first change was pushed directly](core-readded-queue-direct-push-stops-landing.md)
 - [Dead workers were called outdated](dead-workers-called-outdated.md)
 - [Urgency on a deep stack stalled the coordinator](deep-urgent-stack-stalls.md)
+- [A merge that discarded a change but edited its file marked it as landed](discarding-merge-counts-as-landed.md)
+- [A pass that ran nothing made a broken worker trusted](empty-pass-makes-worker-trusted.md)
 - [A waiting change showed an estimate of 0 s](estimate-of-zero.md)
+- [Cancelled workflows failed a valid change](extern-cancelled-workflow-counts-as-failure.md)
+- [An early `failure` freed the slot of a running build](extern-early-failure-status-frees-slot.md)
+- [Jenkins' failures counted as lost runs](extern-jenkins-failure-is-no-evidence.md)
+- [A change landed before a required job existed](extern-late-job-of-same-name.md)
+- [A job that was not required blocked a landing silently](extern-optional-job-blocks-run.md)
+- [One push exceeded GitHub's limit of workflow runs](extern-push-exceeds-workflow-limit.md)
+- [A second page of check runs stopped all reads](extern-second-page-starves-reads.md)
+- [The timeout released runs with a queued job](extern-timeout-ignores-queued-job.md)
 - [A merge that only records ancestry could not land](field-ancestry-merge-fails.md)
 - [A branch with a cherry-pick of a landing was refused](field-backported-landing-refused.md)
 - [The Bazel recipe missed edges through another repository or a `label_flag`](field-bazel-indirect-dependency-missed.md)
@@ -117,6 +165,10 @@ Each account has the symptom, the cause, the fix and its test.
 - [The remedy of a refusal dropped the reverted commit](field-rebase-remedy-drops-commit.md)
 - ["Update branch" cost an approval that the host keeps](field-updated-branch-loses-approval.md)
 - [The fix of a broken mainline was told to wait](fix-told-to-wait.md)
+- [A force-push did not bind every queue of its repository](force-push-binds-only-own-queue.md)
+- [force-push-skips-pending-in-other-queue](force-push-skips-pending-in-other-queue.md)
+- [A wrong cluster time shifted freeze windows (narrowed)](freeze-shifted-by-clocks.md)
+- [A restored replica moved an urgent change at the start of a freeze](freeze-start-diverges-replica.md)
 - [A pending child undid its parent's revert](git-K10-child-undoes-revert.md)
 - [A cluster landed in another cluster's repository](git-K16-other-clusters-repository.md)
 - [A message in ISO 8859-1 lost characters](git-K27-message-not-utf8.md)
@@ -171,11 +223,22 @@ Each account has the symptom, the cause, the fix and its test.
 - [A union entry landed twice](git-union-entry-lands-twice.md)
 - [A change with an unknown graph overtook another, which kept its targets](git-unknown-graph-overtakes-change.md)
 - [A change that gained an input at its landing lost its order](git-widened-change-loses-its-order.md)
+- [A stopped platform blocked changes that did not need it](groups-absent-platform-blocks-members.md)
+- [The fix of the mainline was never built behind 200 changes](groups-fix-behind-full-model.md)
 - [The fix of a broken mainline never left its probe](groups-fix-shares-its-probe.md)
+- [Changes of low priority deadlocked](groups-low-stack-deadlock.md)
+- [A build without a prerequisite confirmed one flake](groups-missing-prerequisite-confirms-flake.md)
+- [Passing probes repeated without end](groups-passing-probes-livelock.md)
 - [Queues with groups stalled in rare seeds](groups-stall-in-rare-seeds.md)
+- [Groups that timed out were formed again](groups-timeouts-regroup.md)
+- [One flake let a broken mainline fail a valid change](groups-unchecked-target-fails-change.md)
+- [Small random workloads stalled for good](groups-unknown-stalls.md)
+- [Defective urgent changes were probed without end](groups-urgent-defects-livelock.md)
 - [An urgent suspect stopped a queue that formed groups](groups-urgent-suspect-stops-queue.md)
 - [Healthy workers were quarantined after an outage](healthy-workers-quarantined.md)
 - [The defective changes of a long backlog failed slowly](held-defects-drain-slowly.md)
+- [After the removal of its queue, a cancellation said that the change does not exist](history-cancel-after-queue-removal.md)
+- [Urgent changes overtook one change more than twice](history-overtaken-more-than-twice.md)
 - [A code owner's comment counted as an approval](hosts-code-owner-comment.md)
 - [A code owner's approval of an earlier commit counted](hosts-code-owner-old-approval.md)
 - [Rereads used up the hourly limit of comments](hosts-comment-budget.md)
@@ -217,9 +280,33 @@ Each account has the symptom, the cause, the fix and its test.
 - [A conflict sometimes named the wrong change](k37-wrong-conflict-named.md)
 - [A starved cluster is unavailable (open)](k38-starved-cluster.md)
 - [Hardly anything landed while the leader isolated a declined change](k6-declined-change-stalls-landing.md)
+- [Groups defeated a build command that uses `HEAD^`](landing-default-groups-skip-members.md)
+- [A deleted branch kept its queue's work from ending](landing-deleted-branch-keeps-intent.md)
+- [A lost reply and a deleted branch opened a rollback whose remedies failed](landing-deleted-branch-keeps-rollback.md)
+- [A dismissed approval landed](landing-dismissed-approval-lands.md)
+- [Every submission was refused if a URL or a branch contained "declined"](landing-name-contains-declined.md)
+- [`revert` calls a change reverted after an amended revert of its revert (open)](landing-partial-reland-cannot-be-reverted.md)
+- [A queue that was added again took a rollback for another cluster](landing-readded-queue-misses-rollback.md)
+- [A cancelled change's commit stayed on the server after its queue was removed](landing-removed-queue-keeps-pins.md)
+- [Resetting a branch on which a change had landed by mistake failed that change elsewhere](landing-reset-of-other-branch-fails-change.md)
+- [landing-restore-deleted-branch-stops-all](landing-restore-deleted-branch-stops-all.md)
+- [After a restore, the runs of a lost repository exceeded the budget](landing-restore-uncharged-ci-runs.md)
+- [A change was confirmed as landed although the mainline never had it](landing-torn-push-reported-landed.md)
+- [A stack's child failed instead of being cancelled](landing-withdrawn-stack-child-fails.md)
+- [A slow push completed inside a freeze (narrowed)](late-push-lands-in-freeze.md)
+- [A leader that could not push kept leading](leader-cannot-push-keeps-leading.md)
+- [A burst at the end of an overload bypassed the limit on the planners' memory](limits-burst-after-overload-exhausts-heap.md)
+- [Backlogs in 24 queues exhausted the heap](limits-busy-queues-exhaust-heap.md)
+- [`cancel --author` fails on a backlog with shared targets, because listing is quadratic (open)](limits-change-list-blocks-all-reads.md)
+- [`confirm` after a restore stalls all queues and fails (open)](limits-confirm-stalls-cluster.md)
+- [Thousands of failed tests in each running build exhausted a worker's heap](limits-failed-tests-exhaust-worker-heap.md)
+- [Wide changes behind changes on `*` exhausted every coordinator's heap](limits-wide-change-after-wildcards-kills-cluster.md)
+- [A backlog on `*` that started to form groups stopped the planner of all queues](limits-wildcard-backlog-stalls-planner.md)
+- [The Maven recipe skipped tests whose output is in a JAR](maven-test-output-in-jar.md)
 - [An author's merge restored a deleted file](merge-restores-deleted-file.md)
 - [An invalid users file breaks the client of release 0.4](old-client-fails-on-credentials-problem.md)
 - [One failed check on a failing worker can mark the mainline broken (open)](one-check-declares-a-breakage.md)
+- [A change that lost every run of a job with one worker](one-worker-job-never-final.md)
 - [`submit --wait` never returned after its coordinators were replaced](ops-K2-wait-outlives-coordinators.md)
 - [A majority of empty disks lost acknowledged changes](ops-K20-empty-majority.md)
 - [The fence named no cluster](ops-K20-two-landers.md)
@@ -231,23 +318,37 @@ Each account has the symptom, the cause, the fix and its test.
 - [A backup deleted the directory `backup`](ops-backup-deletes-earlier-backups.md)
 - [A test of a backup closed real pull requests](ops-backup-test-closes-real-pull-request.md)
 - [The changelog's check of job commands refused every command](ops-changelog-command-check-fails.md)
+- [A problem of the whole cluster did not pass the filter `events`](ops-cluster-problem-misses-event-filter.md)
 - [A comment crashed `add-coordinator`](ops-comment-breaks-add-coordinator.md)
 - [`connect` accepted another repository than the cluster's](ops-connect-other-repository.md)
 - [A control character turned a command into Base64](ops-control-character-replaces-build-command.md)
 - [Copying a restored directory again damaged the storage](ops-copy-after-restore-damages-storage.md)
 - [A copy of a restored directory stopped a coordinator with a replaced disk](ops-copy-after-restore-stops-cluster.md)
+- [After a switch of the default branch, the advised removal was refused](ops-default-branch-switch-to-pattern-queue.md)
+- [`disconnect` hid the protection that another directory had set](ops-disconnect-after-restore-keeps-protection.md)
 - [`cluster down` stopped nothing if one file was invalid](ops-down-with-invalid-config.md)
+- [`budget --dry-run` omitted the changes of removed queues](ops-dry-run-omits-removed-queues.md)
+- [`repositories: []` granted the cluster's own repository](ops-empty-repositories-grants-default.md)
 - [A start without free inodes hung](ops-full-inodes-hangs-start.md)
+- [A further repository's keys had absolute paths](ops-further-repository-key-path-is-absolute.md)
 - [`add-coordinator` could not be repeated](ops-interrupted-add-coordinator.md)
 - [Some killed operator commands could not be repeated](ops-interrupted-commands.md)
 - [An interrupted restore left an empty queue](ops-interrupted-restore-starts-empty-queue.md)
+- [Replacing every coordinator of a local cluster left its workers without one](ops-local-replacements-strand-worker.md)
 - [A missing `revoked-workers.yaml` admitted revoked workers](ops-missing-revocations-readmit-worker.md)
+- [After a move of a further repository, its queue landed on the old URL](ops-moved-further-repository-lands-on-old-url.md)
+- [ops-new-cluster-submit-hangs](ops-new-cluster-submit-hangs.md)
 - [A briefly unreadable `ca.pem` kept a coordinator out](ops-new-coordinator-never-reached.md)
+- [A new queue started with a pause that every queue had ended](ops-new-queue-gets-ended-pause.md)
+- [A queue that was added during `pause --all-queues` landed changes](ops-new-queue-ignores-pause-of-all.md)
+- [A queue's own freeze window hid its pattern's window of that name](ops-own-window-hides-pattern-window.md)
 - [A change landed long after `mergeq pause` had returned](ops-pause-does-not-stop-push.md)
+- [A second cluster took the fence of a running one](ops-queue-add-takes-other-clusters-fence.md)
 - [A recovery trusted one coordinator's view](ops-recover-beside-live-leader.md)
 - [A recovery ignored an added coordinator](ops-recover-discards-added-coordinator.md)
 - [A recovery beside a damaged survivor did not pause](ops-recover-ignores-erased-survivor.md)
 - [`cluster recover` after a lost majority landed a change twice](ops-recover-lands-change-twice.md)
+- [A recovery without a majority did not pause a queue that seemed idle](ops-recover-leaves-idle-queue-unpaused.md)
 - [A recovery printed the time of an uncommitted entry](ops-recover-prints-wrong-time.md)
 - [A recovery without any log denied the loss](ops-recover-with-new-coordinators-denies-loss.md)
 - [Deploying a restored directory again started an epoch](ops-redeployed-restore-starts-epoch.md)
@@ -255,37 +356,57 @@ Each account has the symptom, the cause, the fix and its test.
 - [A revocation missed a token from the future](ops-remove-worker-misses-later-token.md)
 - [Nobody could sign in after the first coordinator was removed](ops-removed-coordinator-breaks-sign-in.md)
 - [A repeated recovery denied the loss](ops-repeated-recover-denies-loss.md)
+- [A further repository's `public_url` stayed on a removed coordinator](ops-replacement-leaves-further-public-url.md)
 - [A restore archived the state that it had just written](ops-restore-archives-restored-state.md)
 - [The restoring machine's clock moved the queue's time](ops-restore-clock-moves-queue-time.md)
 - [A restore deleted its input](ops-restore-deletes-its-input.md)
 - [A child lost its deletion after a restore](ops-restore-drops-child-deletion.md)
+- [The procedure after a restore ended a pause of all queues](ops-restore-ends-pause-of-all-queues.md)
+- [After a restore, a landed pull request failed as empty](ops-restore-fails-landed-pull-request.md)
 - [A restore into a new directory cancelled every pull request](ops-restore-in-new-directory-drops-pull-requests.md)
 - [Three edits of files went wrong](ops-restore-keeps-commented-cluster-id.md)
+- [After a restore, the remedy for a moved repository was refused](ops-restore-keeps-moved-repository-queue.md)
 - [A restore landed a change twice](ops-restore-lands-change-twice.md)
+- [The restore procedure landed a commit that its author had replaced](ops-restore-lands-superseded-commit.md)
 - [A restored change named the wrong commit](ops-restore-names-wrong-commit.md)
 - [One wrong clock made a restore hide lost changes](ops-restore-prints-wrong-time.md)
 - [A restored change with a pruned commit blocked the queue](ops-restore-pruned-commit-blocks-queue.md)
 - [A pruned commit stopped landing after a restore](ops-restore-pruned-commit-stops-landing.md)
+- [After a restore, a branch that merged another queue's branch was refused](ops-restore-refuses-merge-of-other-queue.md)
 - [After a restore, a change that a force-push had removed landed again](ops-restore-relands-force-removed-change.md)
 - [A restored change landed again what a force-push had removed after a direct push](ops-restore-relands-removed-commits.md)
 - [A restored change landed again what had landed under another id](ops-restore-relands-retried-change.md)
 - [A repeated submission undid a later change](ops-restore-resubmission-undoes-later-change.md)
 - [After a restore, a repeated stack landed its reverted parent again](ops-restore-resubmission-undoes-revert.md)
+- [ops-restored-change-cannot-be-cancelled](ops-restored-change-cannot-be-cancelled.md)
+- [`revert` said "did not land" of a change whose edits are on the mainline](ops-revert-after-restore-denies-landing.md)
 - [In a rolling upgrade, a change landed from a build of another tree](ops-rolling-upgrade-lands-untested-tree.md)
 - [An upgraded worker weakened a job](ops-rolling-upgrade-weakens-job.md)
 - [A rotation disconnected the users file](ops-rotate-token-drops-users-file.md)
 - [Commands rewrote whole configuration files](ops-rotate-token-moves-data-directory.md)
 - [A wrong clock at a restore made a later restore land nothing](ops-second-restore-loses-fence.md)
 - [A child repeated its parent's function](ops-stack-child-repeats-landed-parent.md)
+- [A replaced cluster kept landing in queues that the backup lacked](ops-survivor-lands-in-later-queue.md)
+- [A symbolic ref gave one branch a second queue](ops-symbolic-branch-gets-second-queue.md)
 - [The lander trusted the targets of the submission](ops-target-command-switch-lands-conflict.md)
 - [A restored copy dequeued the real pull requests](ops-test-restore-writes-pull-requests.md)
 - [Replacing a worker's token reset its settings](ops-token-replacement-resets-worker.md)
 - [An upgrade dropped acknowledged changes](ops-upgrade-drops-stacked-changes.md)
+- [The upgrade froze a queue whose freezes were all lifted](ops-upgrade-ends-lift-of-pattern.md)
 - [`mergeq workers` crashed on release 0.2](ops-workers-command-crashes-in-upgrade.md)
+- [The budget looked like one queue's setting](page-budget-looks-per-queue.md)
 - [The page could not narrow a pause](page-cannot-narrow-pause.md)
+- [The page forgot a change's queue](page-change-forgets-queue.md)
 - [Five details of the page were wrong](page-details.md)
 - [The page hid what controls do, and lost its position on a phone](page-navigation.md)
+- [The tabs Queue and Statistics of a pattern repeated a refused request](page-pattern-tabs-fail.md)
 - [The page refused every session from Gitea](page-refuses-code-host-session.md)
+- [The page does not show that a change was reverted (open)](page-revert-leaves-no-trace.md)
+- [A freeze hid a pause, and the dialog promised that urgent changes land](page-urgent-pause-in-freeze.md)
+- [The page showed four wrong states](page-wrong-states.md)
+- [A planner that kept throwing stopped its queue silently](planner-exception-is-silent.md)
+- [The progress guard stopped idle platforms](progress-busy-platform-stops-queue.md)
+- [The progress guard kept an urgent change behind a slow build](progress-guard-delays-urgent-change.md)
 - [`FaultScheduleIT` failed on an overloaded machine](protected-worker-suspected.md)
 - [An approval during a slow push hid a revert](pulls-approval-during-push-hides-revert.md)
 - [A branch was deleted with a commit that did not land](pulls-branch-deleted-with-new-commit.md)
@@ -311,12 +432,17 @@ Each account has the symptom, the cause, the fix and its test.
 - [No build with a Git LFS file started after a rename of the repository](pulls-lfs-after-rename.md)
 - [`connect` lifted the merge allowlist silently](pulls-merge-allowlist-ignored.md)
 - [A pull request that an administrator merged was cancelled](pulls-merged-by-button-is-cancelled.md)
+- [After a change of the merge method, pending pull requests land with the other method's message (open)](pulls-method-switch-keeps-merge-message.md)
+- [A cluster that replaced a deleted one could not take its fence](pulls-new-cluster-cannot-take-fence.md)
+- [A new revert's pull request showed the status of an earlier one](pulls-new-revert-shows-old-landing.md)
 - [One spurious 404 dropped a waiting pull request](pulls-one-404-drops-pull-request.md)
 - [Only 30 events were read if Gitea pages by default](pulls-paged-timeline.md)
 - [A public comment quoted `host:port` from the log](pulls-public-comment-quotes-log.md)
 - [A directly pushed stack child was never completed on Gitea](pulls-pushed-child-retried-forever.md)
 - [A renamed branch was deleted while in use](pulls-renamed-branch-deleted-while-used.md)
+- [pulls-repeated-revert-reverts-twice](pulls-repeated-revert-reverts-twice.md)
 - [A restore cancelled a landed pull request](pulls-restore-cancels-landed-pull-request.md)
+- [pulls-revert-denies-contained-landing](pulls-revert-denies-contained-landing.md)
 - [Shadow mode attributed a direct push to an updated pull request](pulls-shadow-blames-update-branch.md)
 - [Shadow mode took a `git pull` and push for a force-push](pulls-shadow-skips-git-pull-push.md)
 - [A pull request landed a revert that its approved diff did not show](pulls-squash-lands-unshown-revert.md)
@@ -325,6 +451,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [The status of a waiting pull request outlives its label](pulls-waiting-status-outlives-label.md)
 - [Each queue of a repository had its own push interval](push-interval-counts-per-queue.md)
 - [A new leader ignored `landing.min_push_interval`](push-interval-ends-at-failover.md)
+- [A slow stop in one repository delayed the start of all other queues](queue-stops-share-one-chain.md)
 - [Wrong answers with several queues](queues-on-a-code-host.md)
 - [A cancelled snapshot download stopped a coordinator](raft-cancelled-download-stops-node.md)
 - [One wrong clock made a failover take 6 s](raft-clock-skew-slows-failover.md)
@@ -338,11 +465,31 @@ Each account has the symptom, the cause, the fix and its test.
 - [A leader with a stalled disk kept the leadership](raft-stalled-disk-keeps-leader.md)
 - [A leader that no peer could call kept leading](raft-unreachable-leader-keeps-leading.md)
 - [A recovery kept discarded cursors valid in two cases](recover-keeps-discarded-cursor.md)
+- [`mergeq tests` omitted a test that passed in its runner's own rerun](rerun-flakes-not-ranked.md)
 - [A code host that is restored from a backup reuses numbers](restored-code-host.md)
+- [The Bazel recipe never ran a rule with `#` in its name](results-bazel-hash-in-name-skips-rule.md)
+- [The Bazel recipe ignored `--build_manual_tests`](results-bazel-manual-tests-unbuilt.md)
+- [An edit of a loaded `.scl` file landed without a build of its users](results-bazel-scl-edit-unbuilt.md)
+- [A valid change was blamed for a broken test of a `test_suite`](results-bazel-suite-check-runs-nothing.md)
+- [A Jest test that changed the working directory failed every build](results-jest-chdir-fails-builds.md)
+- [A Jest failure with a circular value defeated its quarantine](results-jest-circular-failure-defeats-quarantine.md)
+- [A coverage threshold defeated the quarantine of a Jest test](results-jest-coverage-defeats-quarantine.md)
+- [The npm recipe crashed on the results of jest-runner-eslint](results-jest-eslint-runner-fails-builds.md)
+- [A quarantined Jest test excused a crash of the run](results-jest-late-crash-excused.md)
 - [A masked name defeated a test's quarantine](results-masked-name-defeats-quarantine.md)
+- [An edit of a Maven aggregator landed without a build of its modules](results-maven-aggregator-edit-unbuilt.md)
 - [Maven's build cache saved a module whose tests had failed](results-maven-cache-keeps-failed-tests.md)
 - [The Maven recipe skipped tests whose output another module needs](results-maven-skipped-tests-write-output.md)
+- [The Maven recipe skipped the tests of an edited module](results-maven-two-versions-skip-tests.md)
+- [The rerun of a quarantine skipped other pytest tests](results-pytest-filter-skips-other-test.md)
+- [A quarantined test that always fails showed 0 consecutive failures](results-quarantine-count-resets.md)
+- [A quarantine excused another module's test of the same name](results-quarantine-covers-other-module.md)
 - [A quarantined failure excused other failures](results-quarantine-excuses-other-failures.md)
+- [A flake let a defect skip a step that follows the recipe](results-reuse-skips-later-step.md)
+- [A defect needed 24 failed builds if the name of its test varied](results-unstable-name-delays-verdict.md)
+- [`explain` named a direct push that never happened](results-widening-blames-direct-push.md)
+- [A revert could miss its urgency, and a retry undid `urgent --clear`](revert-misses-urgency.md)
+- [A branch on a reverted direct push landed without that content](revert-of-direct-push-unchecked.md)
 - [A change could remove a job that examines changes](review-change-removes-own-job.md)
 - [A valid container failed after its contained change had landed](review-contained-fix-changes-container.md)
 - [Stacked contained changes and their container waited for each other](review-contained-stack-wait-cycle.md)
@@ -370,12 +517,20 @@ Each account has the symptom, the cause, the fix and its test.
 - [A submodule whose server has no default branch counted as an outage](review-submodule-without-default-branch-stalls.md)
 - [A reference to an unknown issue blocked a pull request](review-unknown-issue-number-blocks-pull-request.md)
 - [Steady direct pushes kept a hold after a force-push from being retried](rewrite-hold-awaits-other-pushes.md)
+- [A pull request without a queue hid the landing of its head](shared-head-shares-status.md)
+- [`xargs -I% grep` and `eval` of a function with a hyphen failed every build](shell-rare-idioms-fail.md)
 - [Signing in needed the first coordinator](sign-in-needs-first-coordinator.md)
 - [A sign-out failed during an election](sign-out-fails-during-election.md)
+- [Signed-out sessions worked again after a recovery](signouts-lost-in-recovery.md)
 - [A deposed leader's abandonment hides a rollback of the git server](stale-abandonment-hides-rollback.md)
+- [One user's stalled uploads blocked all writes](stalled-bodies-hold-write-permits.md)
 - [The limit of open files stopped a coordinator](storage-file-limit-stops-coordinator.md)
 - [A recovery of an idle queue advised a restore](storage-idle-recover-advises-restore.md)
+- [A submodule read another repository by its former name (narrowed)](submodule-former-name.md)
 - [Leftovers in the checkout of a target command](target-checkout-leftovers.md)
+- [A target command that wraps a recipe was skipped when its own inputs changed](target-wrapper-inputs-stale.md)
+- [A queue could be added before its coordinator had the connection](unconnected-queue-takes-branches.md)
+- [Secrets in uploaded test reports reached every reader of the queue](uploaded-reports-unmasked.md)
 - [A hold made a change older than its prerequisite](verdict-batch-prerequisite-order-lost.md)
 - [A check of many targets timed out forever](verdict-check-union-times-out.md)
 - [Repeated checks of one job kept a change from its verdict](verdict-checks-of-one-job-starve-another.md)
@@ -427,5 +582,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [An urgent change failed to merge without a change that it overtook](verdict-urgent-merge-conflict-fails.md)
 - [Tests of quarantined workers took the only slot](verdict-worker-tests-starve-budget-of-one.md)
 - [The statistics understated the wait for slots](wait-for-budget-understated.md)
+- [Passes outlived a change of the workers' command](worker-command-change-keeps-passes.md)
 - [A worker's crash stopped the speculation of a change](worker-crash-stops-speculation.md)
 - [Messages for a non-breaking space and a merge key did not name the cause](yaml-messages.md)
+- [An update of time zone data ended `freeze lift`](zone-update-ends-lift.md)
