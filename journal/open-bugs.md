@@ -49,6 +49,7 @@ The [README](../README.md#known-issues) describes these for users. Models found 
 | `ci-staged-pipeline-keeps-slot` | 2 | With default options, each failed run of a staged pipeline keeps its slot, so a few defective changes stop the queue. (team-ci-stages.md) | [Argued against](team-ci-verdicts.md#proposed-fixes-that-were-not-built), not tried |
 | `ci-silent-check-blocks-removal` | 2 | A check that never reports blocks the change that removes it, and the remedy is a direct push. (bugs/review-groups-and-team-ci.md) |  |
 | [`connect-locks-a-copy`](bugs/connect-locks-a-copy.md) | 2 | On GitHub, `connect` can protect a copy of the repository that has the same tips | Narrowed |
+| [`ci-lost-push-stalls-verdicts`](bugs/ci-lost-push-stalls-verdicts.md) | 2 | A push that the CI loses in a crash keeps its slot, and verdicts wait for `mergeq ci release`. It makes `TeamCiIT` fail now and then |  |
 | [`ci-early-verdict-refuses-uploads`](bugs/ci-early-verdict-refuses-uploads.md) | 2 | New in 0.7: reports that are uploaded after a required check has failed are stored, but neither named by `explain` nor ranked | Narrowed |
 | [`ops-restore-fails-landed-pull-request`](bugs/ops-restore-fails-landed-pull-request.md) | 2 | If a restore loses the landing of a parent, its stacked pull request needs a new approval | Narrowed |
 | `review-comments-hide-event` | 3 | On a Gitea that pages by default, 50 pending review comments can hide an event, such as a dependency. (bugs/pulls-paged-timeline.md) |  |

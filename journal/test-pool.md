@@ -93,3 +93,4 @@ Integration tests start 2.5 s apart, and the pool starts after the model checks.
 
 The first run took 947 s, with every `*IT` charged three slots for lack of a record. The load average stayed below 30 while clusters ran, and reached 36 among the short unit tests at the end.
 The classes used 13,100 s of CPU time. The busiest clusters use four cores, such as `GiteaRulesIT`, `GitFaultsIT` and `TokenRotationIT`.
+With those records, the load average stayed near 30 or below.

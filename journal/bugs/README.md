@@ -73,6 +73,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [Runs that could not be pushed took the whole budget](ci-hanging-remote-takes-all-slots.md)
 - [`CiJobsIT.duplicateAndLateJobsBuildNothingAcrossAFailover` failed once](ci-jobs-test-failed-once.md)
 - [A late "queued" status reopened a passed check](ci-late-queued-status-keeps-slot.md)
+- [A push that Buildbot loses in a crash keeps its slot, and `TeamCiIT` fails (open)](ci-lost-push-stalls-verdicts.md)
 - [A loss of all runners can count as evidence against a change](ci-lost-runners-count-as-failures.md)
 - [The backport of a deleted release branch landed on `main` if that branch had once been merged](ci-merged-base-deleted-lands-on-main.md)
 - [One refused cancellation stopped all later ones](ci-one-refused-cancel-blocks-others.md)
