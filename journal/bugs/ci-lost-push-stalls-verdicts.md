@@ -1,19 +1,34 @@
-# A push that Buildbot loses in a crash keeps its slot, and `TeamCiIT` fails (open)
+# A push that Buildbot lost in a crash stalled verdicts
 
 **Found by** a model, in one of two runs of `.ci/run`.
 
-**How it showed.** The scenario killed Buildbot in the instant after its poller had stored the change of `mergeq/build/b14`, and before a scheduler had added a buildset. Buildbot never built that branch.
-Two changes whose failures awaited a check of the mainline stayed pending for over 10 minutes, with two of three slots free. `status` named the run and advised `mergeq ci release`, and both changes got their verdicts within seconds of that command.
+**How it showed.** `TeamCiIT` killed Buildbot after its poller had stored the change of `mergeq/build/b14`, and before a scheduler had added a buildset. Buildbot never built that branch.
+Two changes whose failures awaited a check of the mainline stayed pending for over 10 minutes, with two of three slots free, until `mergeq ci release`.
 
-**Cause.** A run that the CI does not know may still start, so it keeps its slot, as P3 requires and as in release 0.6. But no other check was funded while that run was cancelling. Why was not traced, and release 0.6 was not tried.
+**Cause.** A run that the CI does not know may still start, so it keeps its slot. It also kept its build open. The planner counts an open check, even a cancelling one, as covering its failures and against the limit of checks,
+which is one on a small budget. A lost run that nothing cancelled blocked its change in the same way.
 
-**The scenario's own mistake.** The same kill left the buildset of `b10` incomplete, although both of its requests had ended. mergeq [counts only requests](ci-open-buildset-keeps-slot.md), and freed the slot.
-The scenario's `listRuns` for Buildbot counts buildsets, so it reported a run that never ends, and 4 runs on a budget of 3. Without that buildset, Buildbot's records stay within the budget.
+**Fix.** The slot and the build are separated, as they already were for an early verdict.
 
-**Fixes to try.** None was tried.
+| Situation | Action |
+| --- | --- |
+| A cancelling run has been overdue for `start_timeout` | `OverdueRunReplacer` ends it, and an adopted run takes over its branch and slot |
+| A needed run has no report of any kind after `start_timeout` plus three times the latest delay of a first report | It is cancelled, and its job gets a run with another slot. A leader replaces no further run while that one is unreported |
+| Buildbot has stored the change, has no buildset for it, and has scheduled a run that it stored at least 2 s later, in two inquiries | The run has ended, and its slot is free. The replacement supplies that later run |
 
-- Fund another check, or another build, when a run that never started is cancelling. The verdicts then need no operator.
-- The slot and the branch still need `mergeq ci release`. Either push the branch again with a new commit under the same slot, or let the scenario follow that advice for a run of which the CI has no record.
-- In the scenario, end a run with its last request. A second reader must check that this is as strict.
+| Other option | Why not |
+| --- | --- |
+| Let the planner ignore cancelling checks | Each of its monitors, probes and hedges would need the rule, and a needed run would still block |
+| Push the branch again under the same slot | A late webhook or poll starts both commits, which breaks P3 |
+| Free the slot once the change has been unscheduled for `start_timeout` | With a longer `treeStableTimer`, every run would be released just before its start. Timers keep the order, so the later run is safe evidence |
+| Replace every unreported run | An outage or a misspelled check would fill the cluster's budget |
 
-**Test.** `TeamCiIT` fails whenever its kill falls into one of these two windows. There is no deterministic test.
+**The scenario's own mistake.** The same kill left the buildset of `b10` incomplete, although both of its requests had ended. The scenario's `listRuns` took that for a run that never ends.
+An incomplete buildset now ends with its last request, and stays open while any request is, or if it has none. Buildbot executes nothing without an open request. A complete buildset counts as before.
+
+**Cost.** One further run in an outage of the CI that exceeds `start_timeout`, and one query of Buildbot for each 50 silent runs that it does not know. An overdue run gets a new id.
+
+**Limits.** Only Buildbot with `--ci-buildbot-url` shows that a push is lost. On another CI the slot needs `mergeq ci release`, and until then a second lost push blocks its change.
+By reading, a kill between Buildbot's scheduling of a change and the end of that poll makes it build the branch twice, which P3 assumes that no CI does.
+
+**Tests.** `CiSimulationTest.lostPushDelaysNoVerdict`, `ciThatNoticesPushesLongAfterTheStartTimeoutGivesAllVerdicts`, `GiteaCiIT.buildbotPassesFailsAndCancelsRuns`, and `fault-tests/run team-ci --lose-push`.

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
@@ -30,6 +29,11 @@ public final class BuildbotCanceller implements CiCanceller {
     /** If Buildbot's clock lags by more, a run is still cancelled, but its end is not confirmed. */
     private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(10);
 
+    /** Buildbot's times are in whole seconds, and a scheduler can reorder the changes of one instant. */
+    private static final long MIN_RESTART_DURATION_S = 2;
+
+    private static final int MAX_COMMITS_PER_QUERY = 50;
+
     private static final Map<String, Object> CANCEL_CALL =
             Map.of("jsonrpc", "2.0", "id", 1, "method", "cancel", "params", Map.of("reason", "cancelled by mergeq"));
 
@@ -44,7 +48,11 @@ public final class BuildbotCanceller implements CiCanceller {
 
     @Override
     public Map<CiRun, Progress> cancelRuns(List<CiRun> runs) {
-        return readProgress(runs, /* cancels= */ true);
+        if (runs.isEmpty()) {
+            return Map.of();
+        }
+        JsonClient api = openApi();
+        return readProgress(api, runs, listSourceStamps(api, runs), /* cancels= */ true);
     }
 
     @Override
@@ -55,23 +63,65 @@ public final class BuildbotCanceller implements CiCanceller {
     /** Buildbot does not repeat a status that the code host has missed. */
     @Override
     public Set<CiRun> findEndedRuns(List<CiRun> runs) {
-        return Maps.filterValues(readProgress(runs, /* cancels= */ false), Progress.ENDED::equals)
-                .keySet();
+        if (runs.isEmpty()) {
+            return Set.of();
+        }
+        JsonClient api = openApi();
+        List<JsonNode> scheduledStamps = listSourceStamps(api, runs);
+        Map<CiRun, Progress> progress = readProgress(api, runs, scheduledStamps, /* cancels= */ false);
+        Set<String> skippedCommits = findSkippedCommits(
+                api,
+                runs.stream()
+                        .filter(run -> progress.get(run) == Progress.NOT_FOUND)
+                        .map(CiRun::commit)
+                        .toList(),
+                scheduledStamps);
+        return runs.stream()
+                .filter(run -> progress.get(run) == Progress.ENDED || skippedCommits.contains(run.commit()))
+                .collect(Collectors.toSet());
     }
 
-    private Map<CiRun, Progress> readProgress(List<CiRun> runs, boolean cancels) {
-        if (runs.isEmpty()) {
-            return Map.of();
-        }
-        JsonClient api = JsonClient.withCredentialHeader(
+    /**
+     * Returns those of the unscheduled {@code commits} that Buildbot stored before a run that it has scheduled. A scheduler gets each change
+     * once, in order, and never reads the stored ones, so it has missed these in a crash or rejected them. A poller that has crashed too can
+     * repeat a change in its next poll, which is one reason why the caller needs the same answer twice.
+     */
+    private static Set<String> findSkippedCommits(
+            JsonClient api, List<String> commits, List<JsonNode> scheduledStamps) {
+        long latestScheduledAtS = scheduledStamps.stream()
+                .filter(stamp -> stamp.path("branch").asText().contains(CiSetup.BRANCH_DIRECTORY + "/"))
+                .mapToLong(stamp -> stamp.path("created_at").asLong())
+                .max()
+                .orElse(0);
+        return Lists.partition(commits, MAX_COMMITS_PER_QUERY).stream()
+                .flatMap(part -> listResources(api, "changes", "revision=" + String.join("&revision=", part)).stream())
+                .filter(change ->
+                        Json.requireValue(change, "/sourcestamp/created_at").asLong()
+                                <= latestScheduledAtS - MIN_RESTART_DURATION_S)
+                .map(change -> Json.requireValue(change, "/revision").asText())
+                .collect(Collectors.toSet());
+    }
+
+    private JsonClient openApi() {
+        return JsonClient.withCredentialHeader(
                 baseUrl + "/api/v2", "Cookie", login.map(this::openSession).orElse(""));
+    }
+
+    /** Returns the source stamps of the buildsets that are not older than {@code runs}. */
+    private static List<JsonNode> listSourceStamps(JsonClient api, List<CiRun> runs) {
         // Buildbot reads its whole history for a query by commit or branch, but not for one by time.
         Instant oldestTime =
                 Collections.min(Lists.transform(runs, CiRun::createdAt)).minus(MAX_CLOCK_SKEW);
-        Set<String> knownCommits =
-                listResources(api, "buildsets", "submitted_at__ge=" + oldestTime.getEpochSecond()).stream()
-                        .flatMap(buildset -> buildset.path("sourcestamps").findValuesAsText("revision").stream())
-                        .collect(Collectors.toSet());
+        return listResources(api, "buildsets", "submitted_at__ge=" + oldestTime.getEpochSecond()).stream()
+                .flatMap(buildset -> Json.streamElements(buildset.path("sourcestamps")))
+                .toList();
+    }
+
+    private static Map<CiRun, Progress> readProgress(
+            JsonClient api, List<CiRun> runs, List<JsonNode> scheduledStamps, boolean cancels) {
+        Set<String> knownCommits = scheduledStamps.stream()
+                .map(stamp -> stamp.path("revision").asText())
+                .collect(Collectors.toSet());
         // Read second, so that a known commit without an open request has ended.
         ListMultimap<String, Long> requestIdsByBranch = listOpenRequests(api);
         return CiCanceller.cancelEachRun(runs, run -> {

@@ -62,7 +62,10 @@ public interface CiCanceller {
         return false;
     }
 
-    /** Returns those of {@code runs} for which {@link #cancelRuns} would return {@link Progress#ENDED}, if the checks cannot show that. It stops nothing. */
+    /**
+     * Returns those of {@code runs} for which {@link #cancelRuns} would return {@link Progress#ENDED}, if the checks cannot show that, and
+     * those that the CI has received and will not build. It stops nothing. Only the same answer to two calls, seconds apart, is certain.
+     */
     default Set<CiRun> findEndedRuns(List<CiRun> runs) {
         return Set.of();
     }

@@ -40,6 +40,13 @@ public record CiRunState(
         return phase != Phase.NOT_STARTED && phase != Phase.RUNNING;
     }
 
+    /** Returns whether the CI has shown that it knows the run. */
+    public boolean hasReport() {
+        return phase != Phase.NOT_STARTED
+                || !openJobs.isEmpty()
+                || listUnreportedChecks().size() < checks.size();
+    }
+
     /** Returns the checks that have failed in any attempt. The run can then only end as failed, but may still be running. */
     public List<String> failedChecks() {
         return listChecks(CheckState.FAILED);

@@ -34,6 +34,7 @@ final class RunObserver implements CiStep {
     private final CiHost host;
     private final RunTracker tracker;
     private final AssumptionMonitor assumptions;
+    private final OverdueRunReplacer replacer;
     private final CiSettings settings;
     private final LongSupplier clockMs;
     private final RetryState reads = new RetryState();
@@ -55,6 +56,7 @@ final class RunObserver implements CiStep {
         this.queue = queue;
         this.host = host;
         this.tracker = tracker;
+        this.replacer = new OverdueRunReplacer(queue, tracker);
         this.settings = settings;
         this.clockMs = clockMs;
     }
@@ -100,6 +102,8 @@ final class RunObserver implements CiStep {
             tracker.mapRuns(runs -> runs.flatMap(run -> run.findAssumedRelease().stream())
                             .toList())
                     .forEach(assumptions::recordRelease);
+        } else {
+            commands.addAll(replacer.listCommands(state, nowMs));
         }
         CiReports.commitReports(queue, commands);
         recordResults(commands);

@@ -30,6 +30,9 @@ final class RunTracker {
     private final Predicate<AssumptionMonitor.Assumption> isTrusted;
     private boolean hasReadQueue;
 
+    /** How long the latest first report of a run took. */
+    private long latestReportDelayMs;
+
     RunTracker(CiClient client, CiSettings settings, Predicate<AssumptionMonitor.Assumption> isTrusted) {
         this.isTrusted = isTrusted;
         this.client = client;
@@ -78,10 +81,18 @@ final class RunTracker {
                     .dropWhile(other -> !other.equals(run))
                     .forEach(TrackedRun::forgetEndReports);
         }
+        if (state.hasReport()) {
+            run.findUnreportedDurationMs().ifPresent(durationMs -> latestReportDelayMs = durationMs);
+        }
         run.recordState(state, readAtMs);
         if (state.phase() == CiRunState.Phase.PASSED) {
             recentPassDurationsMs.add(run.getDurationMs());
         }
+    }
+
+    /** Returns the time without any report after which the CI has probably lost a push. */
+    synchronized long computeMaxReportDelayMs() {
+        return settings.startTimeoutMs() + MAX_DURATION_RATIO * latestReportDelayMs;
     }
 
     /** Returns the time without a status after which a running check is a problem. */

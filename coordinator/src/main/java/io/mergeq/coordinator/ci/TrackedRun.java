@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -71,6 +72,9 @@ final class TrackedRun {
 
     /** When the first read that showed a failed check began. */
     private long failedAtMs = NEVER;
+
+    /** When the first read began, if it showed no report, and no later one has. */
+    private long unreportedAtMs = NEVER;
 
     private long stateChangedAtMs;
     private CiCanceller.@Nullable Progress progress;
@@ -173,6 +177,11 @@ final class TrackedRun {
                 endedAtMs = NEVER;
             }
         }
+        if (newState.hasReport()) {
+            unreportedAtMs = NEVER;
+        } else if (state == null) {
+            unreportedAtMs = startedAtMs;
+        }
         state = newState;
         readAtMs = startedAtMs;
         omittedAtMs = NEVER;
@@ -259,6 +268,15 @@ final class TrackedRun {
         long waitMs = nowMs - (state.phase() == CiRunState.Phase.NOT_STARTED ? fundedAtMs : stateChangedAtMs);
         return Optional.of(describeChecks(state))
                 .filter(checks -> waitMs >= settings.startTimeoutMs() && !checks.isEmpty());
+    }
+
+    /** Returns for how long the reads have shown no report of any kind, or nothing if one has. */
+    OptionalLong findUnreportedDurationMs() {
+        return unreportedAtMs == NEVER ? OptionalLong.empty() : OptionalLong.of(readAtMs - unreportedAtMs);
+    }
+
+    RunRecord getRecord() {
+        return record;
     }
 
     /** Returns the states of the checks if one is running, and none has reported for {@code maxSilenceMs}. */

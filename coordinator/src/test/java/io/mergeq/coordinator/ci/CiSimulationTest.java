@@ -79,6 +79,45 @@ class CiSimulationTest {
         simulation.checkCleanup();
     }
 
+    /** The lost push is in turn that of a build, a hedge, a check of the mainline and a confirmation, needed or cancelled. */
+    @ParameterizedTest
+    @EnumSource
+    void lostPushDelaysNoVerdict(SimulatedCi.Kind kind) {
+        for (int seed = 0; seed < 120; seed++) {
+            CiSimulation simulation = new CiSimulation(seed, kind, Duration.ZERO);
+            simulation.ci.pushesBeforeLoss = seed % 15;
+            int changeCount = seed % 4 == 0 ? 1 : 6;
+            for (int index = 0; index < changeCount; index++) {
+                simulation.submitChange(new ChangeId("c" + index), index % 2 == 0);
+                simulation.runFor(Duration.ofSeconds(seed % 7 * 10L));
+            }
+
+            simulation.runFor(Duration.ofHours(1));
+
+            QueueView queue = simulation.cluster.getView();
+            assertThat(queue.countPendingAndHeldChanges()).as("seed %s", seed).isZero();
+            assertThat(queue.getLedger().getRuns()).as("seed %s", seed).hasSizeLessThanOrEqualTo(1);
+            if (kind == SimulatedCi.Kind.CONFIRMING) {
+                simulation.ci.pushesBeforeLoss = -1;
+                simulation.submitChange(new ChangeId("later"), false);
+                simulation.checkVerdicts();
+                simulation.checkCleanup();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void ciThatNoticesPushesLongAfterTheStartTimeoutGivesAllVerdicts(SimulatedCi.Kind kind) {
+        CiSimulation simulation = new CiSimulation(1, kind, Duration.ZERO);
+        simulation.ci.noticeDelay = Duration.ofMinutes(10);
+        submitChanges(simulation, 1);
+
+        simulation.checkVerdicts();
+
+        simulation.checkCleanup();
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"FAILED", "CANCELLED", "SKIPPED"})
     void ciWhoseMachinesAreBrokenFailsNoChange(CheckState result) {

@@ -69,6 +69,7 @@ final class SimulatedCi implements CiHost, CiCanceller {
     private final Map<String, Execution> executionsByCommit = new LinkedHashMap<>();
     private final Set<Execution> openExecutions = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Set<String> brokenCommits = new HashSet<>();
+    private final Set<String> lostCommits = new HashSet<>();
     private Consumer<String> webhookReceiver = commit -> {};
     private long downUntilMs;
 
@@ -86,6 +87,12 @@ final class SimulatedCi implements CiHost, CiCanceller {
 
     /** The number of checks that start before one that flakes. It is negative if none will. */
     int checksBeforeFlake = -1;
+
+    /** The number of pushes before one that the CI loses in a crash. It is negative if none will be lost. */
+    int pushesBeforeLoss = -1;
+
+    /** How long the CI takes at least to notice a push. */
+    Duration noticeDelay = Duration.ZERO;
 
     SimulatedCi(CiEnvironment environment, Kind kind) {
         this.environment = environment;
@@ -118,9 +125,13 @@ final class SimulatedCi implements CiHost, CiCanceller {
         assertThat(executionsByCommit.put(commit, execution))
                 .as("P6: %s is pushed once", commit)
                 .isNull();
+        if (pushesBeforeLoss-- == 0) {
+            lostCommits.add(commit);
+            return;
+        }
         openExecutions.add(execution);
         scheduleWhenUp(
-                environment.drawDelayMs(3_000),
+                noticeDelay.toMillis() + environment.drawDelayMs(3_000),
                 () -> execution.checks.stream()
                         .limit(hasStages ? 1 : CHECKS.size())
                         .forEach(check -> queueCheck(execution, check)));
@@ -205,7 +216,19 @@ final class SimulatedCi implements CiHost, CiCanceller {
 
     @Override
     public Set<CiRun> findEndedRuns(List<CiRun> runs) {
-        return Maps.filterValues(readProgress(runs), Progress.ENDED::equals).keySet();
+        return Maps.filterEntries(
+                        readProgress(runs),
+                        entry -> entry.getValue() == Progress.ENDED
+                                || isSkipped(entry.getKey().commit()))
+                .keySet();
+    }
+
+    /** Returns whether the push of {@code commit} was lost, and the CI has scheduled a later one. */
+    private boolean isSkipped(String commit) {
+        return lostCommits.contains(commit)
+                && executionsByCommit.values().stream()
+                        .dropWhile(execution -> !execution.commit.equals(commit))
+                        .anyMatch(Execution::isKnown);
     }
 
     private Map<CiRun, Progress> readProgress(List<CiRun> runs) {

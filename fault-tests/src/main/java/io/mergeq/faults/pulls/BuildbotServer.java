@@ -12,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A real Buildbot that polls a Gitea and posts statuses, with the settings that the manual recommends. It would also build a fence. */
 final class BuildbotServer implements TestCi {
@@ -31,6 +33,15 @@ final class BuildbotServer implements TestCi {
             factory = util.BuildFactory([steps.ShellCommand(
                 command=["sh", "-c", script, url, *map(util.Property, ["branch", "revision", "buildername"])],
                 logEnviron=False, maxTime=int(os.environ["TIMEOUT_S"]))])
+            # The scheduler misses one change for each creation of this file, as it does if the master dies after storing it.
+            loss_file = os.path.join(basedir, "lose-push")
+
+            def is_scheduled(change):
+                if "\\nMergeq-Run: " in change.comments and os.path.exists(loss_file):
+                    os.remove(loss_file)
+                    return False
+                return "\\nMergeq-Run: " in change.comments or "fence" in change.branch
+
             BuildmasterConfig = dict(
                 buildbotNetUsageData=None,
                 buildbotURL=f"http://127.0.0.1:{port}/",
@@ -48,8 +59,7 @@ final class BuildbotServer implements TestCi {
                     branches=lambda ref: ref == "refs/heads/main" or ref.startswith("refs/heads/mergeq/"))],
                 schedulers=[schedulers.AnyBranchScheduler(
                     name="merge-queue", builderNames=checks,
-                    change_filter=util.ChangeFilter(
-                        filter_fn=lambda change: "\\nMergeq-Run: " in change.comments or "fence" in change.branch))],
+                    change_filter=util.ChangeFilter(filter_fn=is_scheduled))],
                 builders=[util.BuilderConfig(name=check, workernames=workers, factory=factory) for check in checks],
                 services=[reporters.GitHubStatusPush(
                     token=os.environ["TOKEN"], baseURL=os.environ["API_URL"], context=util.Property("buildername"))])
@@ -57,6 +67,7 @@ final class BuildbotServer implements TestCi {
 
     private final int port = LoopbackPorts.findFreeRange(1);
     private final Path loginFile;
+    private final Path lossFile;
     private final ServerProcess process;
 
     /** Each of the {@code workerCount} workers can run every check at once, and stops one after {@code timeout}. */
@@ -71,6 +82,7 @@ final class BuildbotServer implements TestCi {
                 application = SimpleNamespace(resource=Resource(), static_dir=".", description="No web page", version="1")
                 """);
         Files.writeString(directory.resolve("master.cfg"), CONFIGURATION);
+        lossFile = directory.resolve("lose-push");
         loginFile = Files.writeString(
                 directory.resolve("login"),
                 LOGIN.user() + ":" + LOGIN.password().value());
@@ -111,22 +123,45 @@ final class BuildbotServer implements TestCi {
         return arguments;
     }
 
-    /** A buildset stays incomplete while Buildbot repeats one of its builds. Its times are in whole seconds. */
+    /** Makes Buildbot store the next run's change without scheduling it. */
+    void loseNextPush() throws IOException {
+        Files.writeString(lossFile, "");
+    }
+
+    boolean hasPendingLoss() {
+        return Files.exists(lossFile);
+    }
+
+    /**
+     * A run ends with the last request of its buildset, because a kill can leave the buildset itself incomplete for ever. A request stays
+     * incomplete while Buildbot repeats its build. Times are in whole seconds.
+     */
     @Override
     public List<Run> listRuns() {
+        JsonClient api = new JsonClient(getUrl() + "/api/v2", () -> "");
+        JsonNode buildsets = api.getJson("/buildsets").required("buildsets");
+        // Buildbot stores a buildset and its requests in one transaction, so each of the above has them now.
+        Map<Long, Long> endTimesMs = new HashMap<>();
+        for (JsonNode request : api.getJson("/buildrequests").required("buildrequests")) {
+            endTimesMs.merge(request.required("buildsetid").asLong(), getEndMs(request), Math::max);
+        }
         List<Run> runs = new ArrayList<>();
-        for (JsonNode buildset : new JsonClient(getUrl() + "/api/v2", () -> "")
-                .getJson("/buildsets")
-                .required("buildsets")) {
+        for (JsonNode buildset : buildsets) {
             runs.add(new Run(
                     buildset.requiredAt("/sourcestamps/0/branch").asText().replace("refs/heads/", ""),
                     buildset.requiredAt("/sourcestamps/0/revision").asText(),
                     1_000 * buildset.required("submitted_at").asLong(),
                     buildset.required("complete").asBoolean()
-                            ? 1_000 * buildset.required("complete_at").asLong()
-                            : Long.MAX_VALUE));
+                            ? getEndMs(buildset)
+                            : endTimesMs.getOrDefault(buildset.required("bsid").asLong(), Long.MAX_VALUE)));
         }
         return runs;
+    }
+
+    private static long getEndMs(JsonNode resource) {
+        return resource.required("complete").asBoolean()
+                ? 1_000 * resource.required("complete_at").asLong()
+                : Long.MAX_VALUE;
     }
 
     @Override

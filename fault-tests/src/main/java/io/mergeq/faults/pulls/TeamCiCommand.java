@@ -83,6 +83,9 @@ public final class TeamCiCommand implements Callable<Integer> {
                     "The time between faults, which also affect webhooks. With 0, nothing fails and delays are comparable.")
     private int faultIntervalS = 40;
 
+    @Option(names = "--lose-push", description = "Let Buildbot lose the first push after each of its kills.")
+    private boolean losesPushes;
+
     @Option(names = "--no-cancellation", description = "Give mergeq no access to Buildbot.")
     private boolean omitsCancellation;
 
@@ -199,7 +202,7 @@ public final class TeamCiCommand implements Callable<Integer> {
                 ? List.of()
                 : List.of(
                         Map.entry("the leader", () -> deployment.killLeader(OUTAGE)),
-                        Map.entry("the CI", () -> ci.killServer(Duration.ofSeconds(ciOutageS))),
+                        Map.entry("the CI", () -> killCi(ci)),
                         Map.entry("the code host", () -> deployment.killHost(OUTAGE)));
         Runnable trial = () -> deployment.connectHost("--check", "--ci-start-timeout=5m");
         if (!faults.isEmpty()) {
@@ -229,6 +232,13 @@ public final class TeamCiCommand implements Callable<Integer> {
             });
             tasks.awaitTasks();
         }
+    }
+
+    private void killCi(TestCi ci) throws IOException, InterruptedException {
+        if (losesPushes && ci instanceof BuildbotServer buildbot) {
+            buildbot.loseNextPush();
+        }
+        ci.killServer(Duration.ofSeconds(ciOutageS));
     }
 
     /** The restored cluster has no record of the runs that are open at its start. */

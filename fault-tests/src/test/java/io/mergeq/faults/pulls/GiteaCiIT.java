@@ -204,11 +204,21 @@ class GiteaCiIT {
             String readsTrailers =
                     "[ \"$(git log -1 --format='%(trailers:key=Mergeq-Base,key=Mergeq-Target,valueonly,separator=%x20)')\" = '"
                             + base + " //app:lib' ]";
+            CiCanceller canceller = new BuildbotCanceller(buildbot.getUrl(), Optional.of(BuildbotServer.LOGIN));
+            buildbot.loseNextPush();
+            CiRun lost =
+                    pushRun(new CiReporter.Account(BuildbotServer.ACCOUNT), TestCi.CHECKS, writeScriptTree("true"));
+            await().atMost(TIMEOUT).until(() -> !buildbot.hasPendingLoss());
+            long lostAtS = getTimeS();
+            assertThat(canceller.findEndedRuns(List.of(lost))).isEmpty();
+            await().atMost(TIMEOUT).until(() -> getTimeS() >= lostAtS + 2);
             CiRun passing = pushRun(
                     new CiReporter.Account(BuildbotServer.ACCOUNT), TestCi.CHECKS, writeScriptTree(readsTrailers));
             CiRunState passed = awaitState(passing, CiRunState::hasEnded);
             assertThat(passed.phase()).isEqualTo(Phase.PASSED);
             assertThat(passed.url()).startsWith(buildbot.getUrl().toString());
+            assertThat(canceller.findEndedRuns(List.of(createUnpushedRun(), lost)))
+                    .containsExactly(lost);
 
             String blockingTree = writeScriptTree("[ $1 = ci/linux ] && exit 1; exec sleep 600");
             CiRun running = pushRun(new CiReporter.Account(BuildbotServer.ACCOUNT), TestCi.CHECKS, blockingTree);
