@@ -2,7 +2,6 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
@@ -11,6 +10,7 @@ import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.FailureReason;
 import io.mergeq.core.model.HoldReason;
 import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.state.LandableUnit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -193,7 +193,6 @@ class ContainedBranchTest {
         String container = "feature";
         if (cause.equals("is urgent")) {
             queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("fix"), true, "ada"));
-            queue.applyCommand(new AttributionCommand.RetryHeldChange(new ChangeId("fix")));
         } else {
             container = "successor";
             history.pushCommit("feature", "feature", Map.of());
@@ -235,7 +234,21 @@ class ContainedBranchTest {
         history.pushCommit("whole", "whole", Map.of("x/third", "3"));
         submitBranches("whole", "first");
         queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("first"), true, "ada"));
-        queue.applyCommand(new AttributionCommand.RetryHeldChange(new ChangeId("first")));
+        assertThat(history.landBranch("first")).isEqualTo(FIRST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"first", "second"})
+    void changeThatBecomesUrgentJustBeforeResumePrecedesItsContainer(String urgentId) throws IOException {
+        history.pushCommit("whole", "whole", Map.of("x/third", "3"));
+        submitBranches("whole", "first", "second");
+        queue.applyCommand(new Control.PauseLanding("release", "ada"));
+        queue.runBuilds("whole");
+
+        queue.executeWithoutLeader(new Control.SetChangeUrgent(new ChangeId(urgentId), true, "ada"));
+        queue.executeWithoutLeader(new Control.ResumeLanding("ada"));
+
+        assertThat(LandableUnit.findUnits(queue.machine.getView(), 1)).isEmpty();
         assertThat(history.landBranch("first")).isEqualTo(FIRST);
     }
 

@@ -58,6 +58,11 @@ final class LegacyOrderRules extends OrderRules {
     }
 
     @Override
+    public boolean releasesUrgentContainedChanges() {
+        return version >= RulesVersion.V6;
+    }
+
+    @Override
     public boolean landsChildWithoutParent() {
         return version >= RulesVersion.V4;
     }

@@ -46,6 +46,11 @@ public class OrderRules {
         return true;
     }
 
+    /** Returns whether an urgent change leaves the hold for its containers without a command of the leader. */
+    public boolean releasesUrgentContainedChanges() {
+        return true;
+    }
+
     /** Returns whether a change that is found on the mainline lands although its stack parent has not. */
     public boolean landsChildWithoutParent() {
         return true;

@@ -51,6 +51,30 @@ public final class ContainedChanges {
         return hasHeld;
     }
 
+    /**
+     * Releases the changes that are urgent, or have an urgent stack descendant, if moves are due. A container with a pass could
+     * otherwise land before the leader's retry. {@link #holdPassedChanges} holds those again that may not move.
+     */
+    void releaseUrgentChanges() {
+        if (!state.graph.orderStale
+                || state.mainline.intent != null
+                || !state.getRules().orderRules().releasesUrgentContainedChanges()) {
+            return;
+        }
+        HoldManager holds = verdicts.getHolds();
+        List<PendingChange> urgentChanges = state.mainline
+                .heldChanges
+                .streamChanges(HoldReason.CONTAINED)
+                .filter(change -> !change.isUnconfirmed() && holds.hasUrgentMember(change))
+                .sorted(PendingChange.ACCEPTANCE_ORDER)
+                .toList();
+        for (PendingChange change : urgentChanges) {
+            if (change.holdReason == HoldReason.CONTAINED && !holds.hasHeldParent(change)) {
+                holds.releaseForRetry(change);
+            }
+        }
+    }
+
     /** Releases {@code change}. Under rules version 4 it fails instead, with the remedy, if it cannot land apart from its containers. */
     public void retryChange(PendingChange change) throws CommandRejectedException {
         boolean canMoveAhead = canRebase()

@@ -125,6 +125,10 @@ public final class HoldManager {
             throw new CommandRejectedException(
                     Rejection.Reason.INVALID_ARGUMENT, "change " + root + " is not held, or its stack parent is");
         }
+        releaseForRetry(root);
+    }
+
+    void releaseForRetry(PendingChange root) {
         if (root.holdReason == HoldReason.CONTAINED) {
             // No rule may take its containers for prerequisites.
             root.holdHistory = root.getHoldHistory().withAwaitedChanges(List.of());

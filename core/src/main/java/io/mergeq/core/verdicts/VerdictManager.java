@@ -128,6 +128,10 @@ public final class VerdictManager {
 
     /** Applies the due verdicts and moves. Moves change the order of the worklist, so they wait until it is empty. */
     public void evaluateScheduledChanges() {
+        returnDueChanges();
+        resolveDueChanges();
+        // Only once, because a change that may not move is held again below.
+        containedChanges.releaseUrgentChanges();
         do {
             returnDueChanges();
             resolveDueChanges();
