@@ -26,8 +26,8 @@ NAME_WHITESPACE = " \u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2008\u2009
 FORBIDDEN_XML_BYTE = re.compile(rb"[\x00-\x08\x0b\x0c\x0e-\x1f]|&#(x0*1?[0-9a-fA-F]|0*([12]?[0-9]|3[01]));")
 MAX_NAME_LENGTH = 500
 HASH_LENGTH = 16
-# In the report directory, this file says that the build command has further steps, which a failure may have omitted.
-PARTIAL_MARKER = "partial"
+# In the report directory, this file says that the build command has no further step, which a failure could have omitted.
+COMPLETE_MARKER = "complete"
 report_numbers = itertools.count(1)
 
 
@@ -150,8 +150,8 @@ def report_target(name: str, reports: Iterable[Path] = (), *, has_passed: bool) 
         with open(os.environ.get("MERGEQ_FAILED_TARGETS_FILE", os.devnull), "a", encoding="utf-8") as file:
             print(name, file=file)
     if directory := find_report_directory():
-        if not is_whole_command():
-            (directory / PARTIAL_MARKER).touch()
+        if is_whole_command():
+            (directory / COMPLETE_MARKER).touch()
         copies = []
         with log_result_errors(f"the reports of {name}"):
             for report in filter(Path.is_file, reports):

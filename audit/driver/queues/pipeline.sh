@@ -46,5 +46,6 @@ for target in $targets; do
   echo "$result $target" >>"$output"
   [[ -z $MERGEQ_TEST_REPORTS_DIRECTORY ]] || printf '%s\t%s\n' $result "$target" >>"$MERGEQ_TEST_REPORTS_DIRECTORY/targets.tsv"
 done
+[[ -z $MERGEQ_TEST_REPORTS_DIRECTORY ]] || touch "$MERGEQ_TEST_REPORTS_DIRECTORY/complete"
 printf 'time %s\nexit %s\n' "$EPOCHREALTIME" $status >>"$output"
 exit $status

@@ -19,8 +19,8 @@ import java.util.function.UnaryOperator;
 public final class ReportDirectory {
     public static final String TARGETS_FILE = "targets.tsv";
 
-    /** The program that writes this file is only one step of the command, so its passes say nothing about later steps. */
-    public static final String PARTIAL_MARKER = "partial";
+    /** A command writes this file to state that its failure has omitted no step for a target that it reports as passed. */
+    public static final String COMPLETE_MARKER = "complete";
 
     static final int MAX_TARGETS_FILE_BYTES = 16 << 20;
 

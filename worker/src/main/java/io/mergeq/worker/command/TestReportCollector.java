@@ -170,13 +170,13 @@ final class TestReportCollector {
     }
 
     /**
-     * Returns whether the passes that a failed command has reported cover all its steps. A command that writes them itself, or
-     * through its only program, must report a target only after all the work for it.
+     * Returns whether the passes that a failed command has reported cover all its steps. It must state that itself, or
+     * through its only program, because a program does not know the steps that follow it.
      */
     private boolean reportsWholeCommand() {
         return (ShellScript.runsOneProgram(command) || command.contains(ReportDirectory.TARGETS_FILE))
-                && Files.notExists(
-                        workspace.getReportDirectory().resolve(ReportDirectory.PARTIAL_MARKER),
+                && Files.isRegularFile(
+                        workspace.getReportDirectory().resolve(ReportDirectory.COMPLETE_MARKER),
                         LinkOption.NOFOLLOW_LINKS);
     }
 

@@ -310,7 +310,7 @@ class RecipeResultsIT {
 
         assertThat(runRecipe("npm.py build", 1, "flaky"))
                 .containsExactly("FAILED flaky [flaky/a.test.js#cart is (flaky)]");
-        assertThat(reportDirectory.resolve(ReportDirectory.PARTIAL_MARKER)).exists();
+        assertThat(reportDirectory.resolve(ReportDirectory.COMPLETE_MARKER)).doesNotExist();
 
         quarantineJestTests(workspaces);
         assertThat(runRecipe("npm.py build", 0, "flaky"))

@@ -73,6 +73,7 @@ class TestReportCollectorTest {
                 mkdir -p nested/deep; write_failure nested/deep/a.xml; report failed "$first" nested
                 write_failure b.xml quarantined; report passed "$second" "$PWD/b.xml"
                 report passed //not:requested
+                : >complete
                 exit 1
                 """);
 
@@ -149,6 +150,8 @@ class TestReportCollectorTest {
         "sh opt-in.sh, true",
         "sh build.sh, true",
         "sh build.sh; : >>targets.tsv, true",
+        "sh undeclared.sh, false",
+        "sh undeclared.sh; : >>targets.tsv, false",
         "sh recipe.sh && sh lint.sh, false",
         "sh build.sh && sh lint.sh, false",
         "sh -c \"sh build.sh && sh lint.sh\", false",
@@ -158,10 +161,12 @@ class TestReportCollectorTest {
     void passesOfAFailedBuildAreReusableOnlyIfNoStepWasOmitted(String command, boolean expectsReuse)
             throws IOException {
         String reports = "report passed \"$second\"; report failed \"$first\"; exit 1";
-        String marker = "[ $MERGEQ_COMMAND_PROGRAM = recipe.sh ] || : >partial\n";
+        String marker = "[ $MERGEQ_COMMAND_PROGRAM != recipe.sh ] || : >complete\n";
         String mainline = remote.pushToMainline(Map.of(
                 "build.sh",
-                PRELUDE + reports,
+                PRELUDE + ": >complete\n" + reports,
+                "undeclared.sh",
+                PRELUDE + reports + "\nsh lint.sh",
                 "recipe.sh",
                 PRELUDE + marker + reports,
                 "opt-in.sh",
