@@ -125,7 +125,8 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
                 new WorkspacePool(dataDirectory, slotCount, maxCheckoutCount, marker, repositories),
                 disk,
                 problems,
-                diskThread);
+                diskThread,
+                buildThreads);
         repositories.deleteUnusedMirrors();
     }
 

@@ -7,6 +7,7 @@ import io.mergeq.git.Mirror;
 import io.mergeq.protocol.session.WorkerProblem;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -33,10 +34,17 @@ final class DiskGuard {
 
     private final ProblemTracker problems;
     private final ScheduledExecutorService samplers;
+    private final ExecutorService threads;
 
     private record Attempt(BuildReport report, DiskUsage usage, boolean lackedSpace) {}
 
-    DiskGuard(WorkspacePool pool, WorkerDisk disk, ProblemTracker problems, ScheduledExecutorService samplers) {
+    DiskGuard(
+            WorkspacePool pool,
+            WorkerDisk disk,
+            ProblemTracker problems,
+            ScheduledExecutorService samplers,
+            ExecutorService threads) {
+        this.threads = threads;
         this.pool = pool;
         this.disk = disk;
         this.problems = problems;
@@ -128,6 +136,7 @@ final class DiskGuard {
             BuildReport report;
             Future<?> sampling = samplers.scheduleWithFixedDelay(
                     () -> takeSample(usage), 0, SAMPLE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+            Future<?> watching = threads.submit(usage::watchBlocks);
             try {
                 report = runner.runBuild(request, workspace, control, log, tests.dropFailuresIf(() -> {
                     takeSample(usage);
@@ -135,6 +144,7 @@ final class DiskGuard {
                 }));
             } finally {
                 sampling.cancel(false);
+                watching.cancel(true);
             }
             if (report.result() == BuildResult.PASSED && !request.changes().isEmpty()) {
                 problems.clearProblem(WorkerProblem.Kind.DISK_FULL, PROBLEM_SUBJECT);

@@ -51,6 +51,13 @@ class DiskProbe {
         return freeBytes;
     }
 
+    /** Returns the free blocks of the file system of {@code directory} in bytes. It starts no process, so it can be called often. */
+    long readFreeBlockBytes(Path directory) {
+        long freeBytes = directory.toFile().getUsableSpace();
+        // An error also gives 0.
+        return freeBytes == 0 && directory.toFile().getTotalSpace() == 0 ? Long.MAX_VALUE : freeBytes;
+    }
+
     /** Returns how much of a resource the files in {@code directories} use. It omits those that it cannot read. */
     long measureFiles(DiskResource.Kind kind, List<Path> directories) throws IOException {
         boolean countsInodes = kind == DiskResource.Kind.INODES;

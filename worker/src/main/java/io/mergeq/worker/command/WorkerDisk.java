@@ -52,6 +52,10 @@ final class WorkerDisk {
         return probe.readFreeSpace(watchedDirectories);
     }
 
+    long readFreeBlockBytes() {
+        return probe.readFreeBlockBytes(dataDirectory);
+    }
+
     /** Returns whether the account's quota may be nearly used up. The free space does not show that, so this tries an allocation. */
     boolean mayLackQuota() throws IOException {
         for (Map.Entry<DiskResource, Long> entry : readFreeSpace().entrySet()) {

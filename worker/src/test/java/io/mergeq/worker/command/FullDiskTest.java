@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -132,6 +133,36 @@ class FullDiskTest {
             assertThat(report.message()).startsWith("the build filled the worker's disk");
             assertThat(runBuild(fixture, neighbor).result()).isEqualTo(BuildResult.PASSED);
             assertThat(fixture.listProblems()).isEmpty();
+        }
+    }
+
+    /** The command waits until the worker has seen the full disk, which no sample of the probe's processes shows. */
+    @Test
+    void diskThatFillsAndEmptiesWithoutAnErrorTextFailsNoChange() throws IOException {
+        Path fullMarker = directory.resolve("full");
+        DiskProbe probe = new DiskProbe() {
+            @Override
+            Map<DiskResource, Long> readFreeSpace(List<Path> directories) {
+                return Map.of(new DiskResource(disk, DiskResource.Kind.BLOCKS, DISK_BYTES), DISK_BYTES);
+            }
+
+            @Override
+            long readFreeBlockBytes(Path dataDirectory) {
+                return fullMarker.toFile().delete() ? 0 : DISK_BYTES;
+            }
+        };
+        String command = """
+                ! mkdir "$DISK/used" 2>/dev/null || {
+                  touch "$DISK/full"; timeout 30 sh -c 'while [ -e "$DISK/full" ]; do sleep 0.01; done'; exit 1
+                }
+                """;
+        SandboxConfig sandbox = new SandboxConfig(
+                SandboxConfig.Type.NONE, List.of(), List.of(), List.of("DISK=" + directory), Optional.empty());
+        BuildConfig config = new BuildConfig(remote.getUrl(), command, ExecutorFixture.LONG_DURATION, sandbox);
+        try (ExecutorFixture fixture = new ExecutorFixture(disk, config, Duration.ZERO, probe)) {
+            assertThat(fixture.getLog(fixture.startBuild(mainline, createChange("valid", 1))))
+                    .contains("runs again, alone")
+                    .endsWith("mergeq: passed\n");
         }
     }
 
