@@ -5,6 +5,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * An event loop on one thread, in real time. Any thread may submit tasks. A task that throws stops the loop, because the
@@ -15,9 +16,17 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
 
     private final ScheduledThreadPoolExecutor executor;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
-    private final long originNanos = System.nanoTime();
+    private final LongSupplier nanoClock;
+    private final long originNanos;
 
     public ThreadEventLoop(String threadName) {
+        this(threadName, System::nanoTime);
+    }
+
+    /** {@link #getNowMs} reads the monotonic {@code nanoClock}. The delays of tasks still elapse on {@link System#nanoTime}. */
+    public ThreadEventLoop(String threadName, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        this.originNanos = nanoClock.getAsLong();
         executor = new ScheduledThreadPoolExecutor(
                 1, task -> new Thread(task, threadName), (task, unused) -> ((Future<?>) task).cancel(false));
         executor.setRemoveOnCancelPolicy(true);
@@ -26,7 +35,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public long getNowMs() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - originNanos);
+        return TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - originNanos);
     }
 
     @Override

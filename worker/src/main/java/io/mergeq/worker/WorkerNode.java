@@ -5,6 +5,7 @@ import io.grpc.ManagedChannel;
 import io.mergeq.config.WorkerConfig;
 import io.mergeq.core.model.SessionId;
 import io.mergeq.loop.ThreadEventLoop;
+import io.mergeq.worker.command.BootClock;
 import io.mergeq.worker.command.CommandBuildExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,7 +22,7 @@ import java.util.function.Supplier;
 public final class WorkerNode implements AutoCloseable {
     private static final long SHUTDOWN_TIMEOUT_MS = 3_000;
 
-    private final ThreadEventLoop loop = new ThreadEventLoop("mergeq-worker");
+    private final ThreadEventLoop loop = new ThreadEventLoop("mergeq-worker", BootClock.SYSTEM::getNowNs);
     private final ActivityLog activityLog;
     private final GrpcCoordinatorTransport transport;
     private final Worker worker;

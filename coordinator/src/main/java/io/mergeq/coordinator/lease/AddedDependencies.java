@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AddedDependencies implements RunInputs {
     private final QueueStore store;
+    private final JobRepairPolicy jobRepairs = new JobRepairPolicy();
     private final Map<BuildId, Substitute> substitutesByCheck = new HashMap<>();
 
     /** The latest failed check of each substitute that has not passed since. */
@@ -51,6 +52,7 @@ final class AddedDependencies implements RunInputs {
     }
 
     void observeEvent(QueueEvent event) {
+        jobRepairs.observeEvent(event);
         if (event instanceof QueueEvent.BuildFinished finished) {
             Substitute substitute = substitutesByCheck.remove(finished.build().id());
             if (substitute != null && finished.report().result() == BuildResult.PASSED) {
@@ -70,9 +72,12 @@ final class AddedDependencies implements RunInputs {
             return request;
         } else if (request.kind() != BuildKind.MAINLINE_CHECK) {
             List<String> targets = MachineChecks.listCheckTargets(queue, run.getSpec());
-            return targets.isEmpty()
-                    ? request
-                    : request.withCheckTargets(addSubstitute(targets, findSubstitute(queue, targets)));
+            return jobRepairs.restrictRequest(
+                    queue,
+                    run.getSpec(),
+                    targets.isEmpty()
+                            ? request
+                            : request.withCheckTargets(addSubstitute(targets, findSubstitute(queue, targets))));
         }
         Substitute substitute = substitutesByCheck.computeIfAbsent(
                 run.getSpec().build(), unused -> findSubstitute(queue, request.targets()));

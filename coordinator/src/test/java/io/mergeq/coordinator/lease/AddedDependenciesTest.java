@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.model.AttributionCheck;
 import io.mergeq.core.model.BuildId;
@@ -14,7 +15,9 @@ import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.RequiredJob;
 import io.mergeq.core.model.RulesVersion;
+import io.mergeq.core.model.RunSpec;
 import io.mergeq.core.model.SessionId;
 import io.mergeq.core.model.Submission;
 import io.mergeq.core.model.TestResults;
@@ -157,6 +160,49 @@ class AddedDependenciesTest {
         applyCommand(new AttributionCommand.FundConfirmation(new ChangeId("change"), job, null));
 
         assertThat(dependencies.createRequest(getLastRun()).checkTargets()).containsExactly("app");
+    }
+
+    @Test
+    void jobIsRepairedOnlyIfTheMainlineHasFailedItOnAnotherWorker() {
+        applyCommand(new MainlineCommand.RequireJobs(
+                COMMIT, List.of(new RequiredJob("test", "false", List.of(), List.of()))));
+        SessionId first = new SessionId("first");
+        SessionId other = new SessionId("other");
+        applyCommand(new Control.SetWorkerDrained("worker", true, "ada"));
+        applyCommand(new Command.OpenSession(first, "first", 10, 0, List.of("default")));
+        submitChange("repair", GraphEdit.NONE, "app");
+        Run run = fundBuild("repair");
+        assertThat(dependencies.createRequest(run).forbidsJobRepair())
+                .as("the only worker")
+                .isFalse();
+
+        applyCommand(new Command.OpenSession(other, "other", 10, 0, List.of("default")));
+        assertThat(dependencies.createRequest(run).forbidsJobRepair())
+                .as("no check")
+                .isTrue();
+
+        failCheck(first);
+        assertThat(dependencies.createRequest(run).forbidsJobRepair())
+                .as("a check on its own worker")
+                .isTrue();
+
+        failCheck(other);
+        assertThat(new AddedDependencies(store).createRequest(run).forbidsJobRepair())
+                .as("after a restart")
+                .isFalse();
+
+        failCheck(first);
+        assertThat(dependencies.createRequest(run).forbidsJobRepair())
+                .as("an earlier check elsewhere")
+                .isFalse();
+    }
+
+    private void failCheck(SessionId session) {
+        applyCommand(new AttributionCommand.FundCheck(
+                AttributionCheck.Purpose.BASELINE, List.of("app"), ChangeId.MAINLINE, session, "test"));
+        RunSpec run = getLastRun().getSpec();
+        applyCommand(new Command.FinishBuild(run.id(), session, BuildReport.of(BuildResult.FAILED)));
+        applyCommand(new AttributionCommand.DeclareMainlineFault(run.build(), /* isBreakage= */ false));
     }
 
     private void submitNewTarget() {

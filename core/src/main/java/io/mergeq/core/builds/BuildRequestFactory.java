@@ -72,7 +72,8 @@ public final class BuildRequestFactory {
                 spec.listReusedTargets(job),
                 state.controls.testQuarantines().listTests(spec.id()),
                 state.controls.testQuarantines().getTargetsByTest(spec.id()),
-                findReusedCommandDigest(spec, job));
+                findReusedCommandDigest(spec, job),
+                /* forbidsJobRepair= */ false);
     }
 
     private static String findReusedCommandDigest(BuildSpec spec, @Nullable String job) {

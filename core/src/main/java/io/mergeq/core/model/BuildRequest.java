@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param quarantinedTests see {@link TestQuarantines#listTests}
  * @param quarantinedTargets see {@link TestQuarantines#getTargetsByTest}
  * @param reusedCommandDigest the {@link TestResults#commandDigest} of all passes of {@code reusedTargets}, or empty if they differ
+ * @param forbidsJobRepair whether a failure of {@code job} counts even if the head replaces that job, and it fails without the head too
  */
 public record BuildRequest(
         BuildId id,
@@ -41,7 +42,8 @@ public record BuildRequest(
         List<String> reusedTargets,
         List<String> quarantinedTests,
         Map<String, List<String>> quarantinedTargets,
-        String reusedCommandDigest) {
+        String reusedCommandDigest,
+        boolean forbidsJobRepair) {
     /** One change in a build's tree. */
     public record TreeChange(ChangeId id, Payload payload) {}
 
@@ -93,7 +95,8 @@ public record BuildRequest(
                 List.of(),
                 List.of(),
                 Map.of(),
-                "");
+                "",
+                false);
     }
 
     /** Creates a request without {@code landedReferrers} that was funded at time 0. */
@@ -170,7 +173,8 @@ public record BuildRequest(
                 reusedTargets,
                 quarantinedTests,
                 quarantinedTargets,
-                reusedCommandDigest);
+                reusedCommandDigest,
+                forbidsJobRepair);
     }
 
     public BuildRequest withCheckTargets(List<String> newCheckTargets) {
@@ -191,7 +195,8 @@ public record BuildRequest(
                 reusedTargets,
                 quarantinedTests,
                 quarantinedTargets,
-                reusedCommandDigest);
+                reusedCommandDigest,
+                forbidsJobRepair);
     }
 
     public BuildRequest withGroupMembers(List<Member> newGroupMembers) {
@@ -212,7 +217,30 @@ public record BuildRequest(
                 reusedTargets,
                 quarantinedTests,
                 quarantinedTargets,
-                reusedCommandDigest);
+                reusedCommandDigest,
+                forbidsJobRepair);
+    }
+
+    public BuildRequest withoutJobRepair() {
+        return new BuildRequest(
+                id,
+                kind,
+                ordinal,
+                targets,
+                changes,
+                landedReferences,
+                mainlineCommit,
+                landedReferrers,
+                fundedAtMs,
+                job,
+                checkTargets,
+                groupMembers,
+                source,
+                reusedTargets,
+                quarantinedTests,
+                quarantinedTargets,
+                reusedCommandDigest,
+                true);
     }
 
     public BuildRequest withSource(BuildSource newSource) {
@@ -233,7 +261,8 @@ public record BuildRequest(
                 reusedTargets,
                 quarantinedTests,
                 quarantinedTargets,
-                reusedCommandDigest);
+                reusedCommandDigest,
+                forbidsJobRepair);
     }
 
     /** Returns this request, which skips nothing, with {@code sortedTargets} moved from {@code targets} to {@code reusedTargets}. */
@@ -255,7 +284,8 @@ public record BuildRequest(
                 sortedTargets,
                 quarantinedTests,
                 quarantinedTargets,
-                reusedCommandDigest);
+                reusedCommandDigest,
+                forbidsJobRepair);
     }
 
     /** Returns whether a worker of release 0.5 or earlier would ignore a part of this request. */
@@ -282,7 +312,8 @@ public record BuildRequest(
                 List.of(),
                 quarantinedTests,
                 quarantinedTargets,
-                reusedCommandDigest);
+                reusedCommandDigest,
+                forbidsJobRepair);
     }
 
     public BuildRequest mapPayloads(UnaryOperator<Payload> mapper) {
@@ -306,6 +337,7 @@ public record BuildRequest(
                 reusedTargets,
                 quarantinedTests,
                 quarantinedTargets,
-                reusedCommandDigest);
+                reusedCommandDigest,
+                forbidsJobRepair);
     }
 }

@@ -85,6 +85,7 @@ public final class CoordinatorMessageCodec {
                 .addAllReusedTargets(request.reusedTargets())
                 .addAllQuarantinedTests(request.quarantinedTests())
                 .setReusedCommandDigest(request.reusedCommandDigest())
+                .setForbidsJobRepair(request.forbidsJobRepair())
                 .setFundedAtMs(request.fundedAtMs());
         request.quarantinedTargets()
                 .forEach((test, targets) ->
@@ -132,7 +133,8 @@ public final class CoordinatorMessageCodec {
                         .collect(Collectors.toMap(
                                 SessionProto.BuildRequest.QuarantinedTargets::getTest,
                                 entry -> List.copyOf(entry.getTargetsList()))),
-                message.getReusedCommandDigest());
+                message.getReusedCommandDigest(),
+                message.getForbidsJobRepair());
     }
 
     private static SessionProto.BuildRequest.Source encodeSource(BuildSource source) {

@@ -43,7 +43,7 @@ final class BuildControl implements BuildExecutor.RunningBuild {
     @Override
     public void extendDeadline(long deadlineMs) {
         // In this order, a pause between the two clock reads can only make the deadline earlier.
-        long nowNs = System.nanoTime();
+        long nowNs = BootClock.SYSTEM.getNowNs();
         long remainingMs = deadlineMs - loop.getNowMs();
         killAtNs = nowNs + TimeUnit.MILLISECONDS.toNanos((long) (remainingMs * (1 - KILL_MARGIN_FRACTION)));
         signals.release();

@@ -54,7 +54,16 @@ final class BuildRunner {
 
     /** What the commands of one build share. */
     private record BuildContext(
-            BuildRequest request, Workspace workspace, BuildOrigins origins, BuildControl control, BoundedLog log) {}
+            BuildRequest request,
+            Workspace workspace,
+            BuildOrigins origins,
+            BuildControl control,
+            BoundedLog log,
+            boolean hidesUnknownCaches) {
+        BuildContext withoutUnknownCaches() {
+            return new BuildContext(request, workspace, origins, control, log, /* hidesUnknownCaches= */ true);
+        }
+    }
 
     /** Creates a runner for one queue. {@code defaultCommand} builds a request without a job, and {@code variables} are those of the sandbox. */
     BuildRunner(
@@ -190,7 +199,8 @@ final class BuildRunner {
                 ? appliedCommits.squashMembers(mirror, Instant.now().getEpochSecond())
                 : appliedCommits;
         BuildOrigins origins = new BuildOrigins(mirror.getGit(), commits);
-        BuildContext build = new BuildContext(request, workspace, origins, control, log);
+        BuildContext build =
+                new BuildContext(request, workspace, origins, control, log, /* hidesUnknownCaches= */ false);
         RequiredJob job = request.job();
         // A leader of an earlier release accepts such a job, and would land the change on a pass that hides a failure.
         Optional<String> refusal = job == null || request.changes().isEmpty()
@@ -211,9 +221,18 @@ final class BuildRunner {
                 commits,
                 command.get(),
                 tests.dropFailuresIf(() -> job != null
+                        && !request.forbidsJobRepair()
                         && JobRepair.findRepair(mirror.getGit(), commits, job).isPresent()));
         if (report.result() == BuildResult.PASSED) {
+            boolean mayBeCached = workspace.mayHaveUsedCachedResults();
             workspace.retainCache(origins);
+            // Both runs must pass, because a damaged cache fails the builds of changes too.
+            if (mayBeCached) {
+                log.writeNote("the check runs again without the unknown caches in $HOME; a command that uses no cached"
+                        + " test result in a check can prevent that by creating $HOME/"
+                        + UnknownCaches.OPT_OUT_FILE_NAME);
+                return runCommand(build.withoutUnknownCaches(), commits, command.get(), tests);
+            }
         } else if (isCommandFailure(report)) {
             // The mirror's own runner would take an error message that quotes a path for damage.
             Git git = new Git(mirror.getDirectory());
@@ -232,6 +251,11 @@ final class BuildRunner {
             throws IOException, InterruptedException {
         Optional<JobRepair> repair = JobRepair.findRepair(mirror.getGit(), commits, job);
         if (repair.isEmpty()) {
+            return Optional.empty();
+        }
+        if (build.request.forbidsJobRepair()) {
+            build.log.writeNote("the change only edits the jobs, but job " + job.name()
+                    + " counts until a check of the mainline has failed it on another worker");
             return Optional.empty();
         }
         build.log.writeNote("the change only edits the jobs, so job " + job.name() + " runs again without it");
@@ -267,6 +291,9 @@ final class BuildRunner {
             Callable<Workspace> preparation = () -> {
                 workspace.releaseCache();
                 workspace.prepareCache(build.origins, request.kind() == BuildKind.MAINLINE_CHECK || commits.isCheck());
+                if (build.hidesUnknownCaches) {
+                    workspace.hideUnknownCaches();
+                }
                 workspace.prepareBuild(commits, command, request);
                 return workspace;
             };

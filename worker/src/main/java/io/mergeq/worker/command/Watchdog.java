@@ -18,8 +18,8 @@ import java.util.concurrent.TimeUnit;
  * only the JDK, so that it starts quickly.
  *
  * <p>It starts during the checkout, and exits if its input ends before a {@link WatchedCommand}.
- * After that it prints {@link #READY}, and reads lines: {@link #CANCEL}, or a deadline on {@link System#nanoTime}, which is
- * the same clock in every JVM of a Linux machine. The first deadline starts the command. The tree is killed at the latest
+ * After that it prints {@link #READY}, and reads lines: {@link #CANCEL}, or a deadline on the {@link BootClock}.
+ * The first deadline starts the command. The tree is killed at the latest
  * deadline or at the end of the input. Once the tree is gone, the watchdog prints a {@link CommandOutcome} and exits. Its
  * standard error carries the command's output.
  */
@@ -45,7 +45,7 @@ final class Watchdog {
     private final BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     private final ProcessMarker marker;
     private final boolean sandboxed;
-    private volatile long killAtNs = System.nanoTime();
+    private volatile long killAtNs = BootClock.SYSTEM.getNowNs();
     private volatile boolean cancelled;
 
     private Watchdog(ProcessMarker marker, boolean sandboxed) {
@@ -143,7 +143,7 @@ final class Watchdog {
             line = null;
         }
         if (line == null) {
-            killAtNs = System.nanoTime();
+            killAtNs = BootClock.SYSTEM.getNowNs();
         } else if (line.equals(CANCEL)) {
             cancelled = true;
         } else {
@@ -152,6 +152,6 @@ final class Watchdog {
     }
 
     private boolean hasLeaseEnded() {
-        return System.nanoTime() - killAtNs >= 0;
+        return BootClock.SYSTEM.getNowNs() - killAtNs >= 0;
     }
 }

@@ -206,6 +206,18 @@ final class Workspace {
         }
     }
 
+    /** Returns whether the latest command was a check of the mainline that may have taken results from {@link UnknownCaches}. */
+    boolean mayHaveUsedCachedResults() throws IOException {
+        return rerunsTests
+                && getSandbox().isHomeLayered()
+                && !UnknownCaches.listPaths(getLayer()).isEmpty();
+    }
+
+    /** Follows {@link #prepareCache}. The build's cache must not be retained. */
+    void hideUnknownCaches() throws IOException, InterruptedException {
+        UnknownCaches.hidePaths(getLayer());
+    }
+
     /** Keeps what the passed build wrote to its home directory, for use once its code has landed. */
     void retainCache(BuildOrigins origins) throws InterruptedException {
         compilerStorage = null;

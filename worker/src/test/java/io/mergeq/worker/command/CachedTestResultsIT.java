@@ -22,6 +22,9 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each project has a test that passes while the file {@code service} exists, which no tool knows as an input. */
 @RequiresSandbox
@@ -60,6 +63,38 @@ class CachedTestResultsIT {
         remote.pushToMainline(Map.of("Makefile", "$(HOME)/tested: Makefile\n\ttest -e " + service + "\n\ttouch $@\n"));
 
         assertOnlyTheCheckFails("make");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"passed", ".tool/passed", ".cache/tool/passed"})
+    void checkIgnoresTheTestResultsOfAnUnknownTool(String resultFile) throws Exception {
+        assertOnlyTheCheckFails("""
+                [ ! -e ~/%1$s ] || exit 0
+                test -e %2$s
+                install -D /dev/null ~/%1$s
+                """.formatted(resultFile, service));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, known",
+        "touch ~/unknown, known unknown known",
+        "touch ~/unknown ~/.mergeq-checks-run-tests, known unknown"
+    })
+    void checkRunsAgainOnlyWithoutUnknownCachesAndKeepsThem(String command, String expectedFiles) throws Exception {
+        String prefix = "cat ~/.cache/pip/name ~/unknown 2>/dev/null || true; mkdir -p ~/.cache/pip\n";
+        String suffix = "\necho found-known >~/.cache/pip/name; [ ! -e ~/unknown ] || echo found-unknown >~/unknown";
+        try (ExecutorFixture fixture = createFixture(prefix + command + suffix)) {
+            String mainline = remote.resolveRevision(TestRemote.MAINLINE);
+            runBuild(fixture, BuildKind.MAINLINE_CHECK, BuildResult.PASSED, mainline);
+            for (int index = 0; index < 2; index++) {
+                assertThat(fixture.getLog(fixture.startBuild(BuildKind.MAINLINE_CHECK, mainline))
+                                .lines()
+                                .filter(line -> line.startsWith("found-"))
+                                .map(line -> line.replace("found-", "")))
+                        .containsExactly(expectedFiles.split(" "));
+            }
+        }
     }
 
     @Test

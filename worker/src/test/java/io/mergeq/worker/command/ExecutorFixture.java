@@ -48,6 +48,7 @@ final class ExecutorFixture implements AutoCloseable {
     private List<String> checkTargets = List.of();
     private List<String> reusedTargets = List.of();
     private String reusedCommandDigest = "";
+    private boolean forbidsJobRepair;
 
     record StartedBuild(BuildId id, BuildExecutor.RunningBuild control, CompletableFuture<BuildReport> report) {
         BuildReport awaitReport() {
@@ -79,11 +80,11 @@ final class ExecutorFixture implements AutoCloseable {
     }
 
     /**
-     * Acts as a worker with one build and a 3 s lease. Takes the data directory, URL, command, mainline commit and sandbox
-     * type.
+     * Acts as a worker with one build. Takes the data directory, URL, command, mainline commit, sandbox type and lease in
+     * seconds.
      */
     public static void main(String[] arguments) throws IOException, InterruptedException {
-        Duration lease = Duration.ofSeconds(3);
+        Duration lease = Duration.ofSeconds(Long.parseLong(arguments[5]));
         try (ExecutorFixture fixture = new ExecutorFixture(
                 Path.of(arguments[0]),
                 new BuildConfig(
@@ -139,7 +140,8 @@ final class ExecutorFixture implements AutoCloseable {
                 reusedTargets,
                 quarantinedTests,
                 Map.of("Cart#adds an item", List.of("cart", "shop")),
-                reusedCommandDigest);
+                reusedCommandDigest,
+                forbidsJobRepair);
         CompletableFuture<BuildReport> report = new CompletableFuture<>();
         return new StartedBuild(
                 id, executor.startBuild(request, loop.getNowMs() + LONG_DURATION.toMillis(), report::complete), report);
@@ -171,6 +173,10 @@ final class ExecutorFixture implements AutoCloseable {
     void setReusedTarget(String target, String commandDigest) {
         reusedTargets = List.of(target);
         reusedCommandDigest = commandDigest;
+    }
+
+    void forbidJobRepair() {
+        forbidsJobRepair = true;
     }
 
     void setCheckTargets(String... targets) {

@@ -66,6 +66,21 @@ class JobRepairTest {
     }
 
     @Test
+    void jobThatFailsOnlyOnThisWorkerCannotBeReplaced(@TempDir Path directory) throws IOException {
+        TestRemote remote = new TestRemote(directory);
+        String mainline = remote.pushToMainline(Map.of(JobFile.PATH, formatJobs("test", "false")));
+        GitChange change = remote.createBranch("edit", Map.of(JobFile.PATH, formatJobs("test", "true")));
+        RequiredJob job = new RequiredJob("test", "false", List.of(), List.of());
+        BuildConfig config = new BuildConfig(remote.getUrl(), "true", ExecutorFixture.LONG_DURATION);
+        try (ExecutorFixture fixture = new ExecutorFixture(directory.resolve("worker"), config, Duration.ZERO)) {
+            fixture.forbidJobRepair();
+
+            assertThat(fixture.getLog(fixture.startJob(job, BuildKind.SPECULATIVE, mainline, change)))
+                    .contains("on another worker", "mergeq: failed");
+        }
+    }
+
+    @Test
     void workerWithoutACommandRunsOnlyJobs(@TempDir Path directory) throws IOException {
         TestRemote remote = new TestRemote(directory);
         GitChange change = remote.createBranch("change", Map.of("file", "new"));

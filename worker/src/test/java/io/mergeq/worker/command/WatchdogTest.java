@@ -1,6 +1,7 @@
 package io.mergeq.worker.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.SandboxConfig;
@@ -8,6 +9,7 @@ import io.mergeq.core.model.BuildResult;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -162,17 +164,41 @@ class WatchdogTest {
         assertThat(countBuildProcesses()).isZero();
     }
 
+    /** A suspension advances only the uptime. The sandbox cannot mount its own {@code /proc} once a file covers a part of it. */
+    @Test
+    void treeEndsAfterASuspensionThatOutlastsTheLease() throws IOException, InterruptedException {
+        assumeThat(sandboxType).isEqualTo(SandboxConfig.Type.NONE);
+        Path uptime = Files.writeString(directory.resolve("uptime"), "0.00 0.00\n");
+        String script = "mount --bind \"$0\" /proc/uptime && exec \"$@\"";
+        Process worker = startWorkerProcess(
+                ExecutorFixture.LONG_DURATION,
+                List.of("unshare", "--map-root-user", "--mount", "sh", "-c", script, uptime.toString()));
+        sendSignal("STOP", List.of(worker.toHandle()));
+
+        Files.writeString(
+                uptime, Duration.ofNanos(System.nanoTime()).plusHours(1).toSeconds() + ".00 0.00\n");
+
+        awaitProcessCount(0);
+    }
+
     private Process startWorkerProcess() throws IOException, InterruptedException {
-        Process worker = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        ExecutorFixture.class.getName(),
-                        directory.resolve("worker").toString(),
-                        remote.getUrl(),
-                        spawnCommand + "wait",
-                        mainline,
-                        sandboxType.toString())
+        return startWorkerProcess(Duration.ofSeconds(3), List.of());
+    }
+
+    private Process startWorkerProcess(Duration lease, List<String> prefix) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(prefix);
+        command.addAll(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                ExecutorFixture.class.getName(),
+                directory.resolve("worker").toString(),
+                remote.getUrl(),
+                spawnCommand + "wait",
+                mainline,
+                sandboxType.toString(),
+                Long.toString(lease.toSeconds())));
+        Process worker = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(directory.resolve("worker.log").toFile())
                 .start();
