@@ -16,6 +16,7 @@ import io.mergeq.git.CommitFiles;
 import io.mergeq.git.PullRequestOrigin;
 import io.mergeq.git.targets.AnalysisPriority;
 import io.mergeq.git.targets.AnalysisTicket;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -371,7 +372,7 @@ final class Reconciler {
                         && !rules.approvals().hasApprovalAgainstBase(pullRequest)
                         && !(rules.targetsMainline(pullRequest)
                                 && !queue.isQueueBranch(base)
-                                && stacks.isBranchOfEntry(base)))
+                                && stacks.wasBranchOfEntry(base, Instant.ofEpochSecond(labelEvent.timeS()))))
                 .map(base -> "it was labelled for the base " + base
                         + ", which has since been replaced; add the label again");
     }

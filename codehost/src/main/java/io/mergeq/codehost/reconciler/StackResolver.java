@@ -99,11 +99,15 @@ final class StackResolver {
                         .findFirst();
     }
 
-    /** Returns whether {@code branch} is the head of a pending or landed change. */
-    boolean isBranchOfEntry(String branch) {
+    /**
+     * Returns whether {@code branch} is the head of a pending change, or of one that landed after {@code time}. After a landing, it can
+     * gain commits that no change has.
+     */
+    boolean wasBranchOfEntry(String branch, Instant time) {
         return streamEntries(branch)
-                .anyMatch(entry ->
-                        entry.isLanded() || branch.equals(entry.origin().headBranch()));
+                .anyMatch(entry -> entry.isLanded()
+                        ? !queue.getRepository().hasLandedBefore(entry.id(), time)
+                        : branch.equals(entry.origin().headBranch()));
     }
 
     /** Returns the users whose approvals of {@code pullRequest} omitted only commits that {@code parent} contains. */

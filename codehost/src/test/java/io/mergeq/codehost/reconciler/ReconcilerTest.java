@@ -404,6 +404,20 @@ class ReconcilerTest {
         assertThat(moved.status.description()).contains(expectedQueued ? "Queued" : "add the label again");
     }
 
+    @ParameterizedTest
+    @CsvSource({"99, false", "101, true"})
+    void labelForAFeatureBranchIsVoidIfThatBranchHadAlreadyLanded(long landingTimeS, boolean expectedQueued) {
+        queue.resolveChange(FIRST, LANDED);
+        queue.repository.landingTime = Instant.ofEpochSecond(landingTimeS);
+        InMemoryCodeHost.State moved = approveChild("");
+        moved.approvalCount = 0;
+        moved.reviews = List.of();
+        moved.labelEvent = new PullRequest.LabelEvent("1", 100, "mei", true, "branch-1");
+        reconcileAfterFailover(2);
+        assertThat(queue.entriesById.containsKey(CHILD)).isEqualTo(expectedQueued);
+        assertThat(moved.status.description()).contains(expectedQueued ? "Queued" : "add the label again");
+    }
+
     @Test
     void labelForTheBranchOfAQueueIsVoidAlthoughThatBranchHasLanded() {
         InMemoryCodeHost.State moved = approveChild("");
