@@ -6,7 +6,13 @@ A model found it as a tester, in the unreleased [separation of verdict and slot]
 
 **Fix.** An upload is also accepted and stored for the branch of a charged run.
 
-**Limit.** The failures in such an upload are no evidence: `explain` does not name them, and they are not ranked as flaky. Release 0.6 counted them, because it waited for all checks.
-Counting them needs a command that amends a finished build.
+Its failures are added to the finished build by the command `ReportLateFailures`, so `explain` names them, and they count as evidence and for the ranking of flaky tests.
+The coordinator finds the build's change in its copy of the state, so the state thread scans nothing. The command has no event, because the planner's models expect none for a finished build.
+
+Delaying the verdict until all checks have ended, as release 0.6 did, was rejected: nothing tells the leader that a pipeline uploads, so every team would wait.
+
+**Cost.** A new command of rules version 6. Until a cluster has that version, such failures are only stored.
+
+**Limit.** An upload after the change's verdict, or for a group, is only stored. The verdict needs two failed runs, so the first one's upload normally precedes it.
 
 **Test.** `CiRunRoutesTest.checkThatIsOpenAfterTheResultCanUpload`.

@@ -10,10 +10,13 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.logs.BuildTestStore;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.model.BuildId;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.CiBranch;
 import io.mergeq.core.model.FailedTest;
 import io.mergeq.core.model.WorkerSession;
 import io.mergeq.core.state.ClusterView;
+import io.mergeq.core.state.PendingChange;
+import io.mergeq.core.state.QueueView;
 import io.mergeq.core.state.Run;
 import io.mergeq.testreports.InvalidReportException;
 import io.mergeq.testreports.ReportLimits;
@@ -110,10 +113,11 @@ final class BuildTestRoutes {
         try {
             List<TargetReport> reports = parser.get();
             List<FailedTest> failures = ReportSummaries.listFailedTests(ReportSummaries.removePassedTargets(reports));
-            if (!failures.isEmpty()) {
-                // A rejection means that the run already has its result. Its reports are still stored.
-                service.executeCommand(new Command.ReportFailures(run, WorkerSession.TEAM_CI.id(), failures))
-                        .join();
+            if (!failures.isEmpty()
+                    && service.executeCommand(new Command.ReportFailures(run, WorkerSession.TEAM_CI.id(), failures))
+                            .join()
+                            .isPresent()) {
+                reportLateFailures(run, failures);
             }
             BuildTests tests = ReportSummaries.toBuildTests(reports);
             store.addTests(run, tests.mergeResults(new BuildTests(List.of(), List.of(), omittedCount, null)));
@@ -126,6 +130,26 @@ final class BuildTestRoutes {
         } finally {
             uploads.releasePermit();
         }
+    }
+
+    /** Amends the build of {@code run}, which already has its result. If its change has a verdict too, the reports are only stored. */
+    private void reportLateFailures(BuildId run, List<FailedTest> failures) {
+        service.readState(view -> findSuccessor(view.getCluster(), run)
+                        .map(successor -> successor.getLedger().getQueue()))
+                .join()
+                .map(service::forQueue)
+                .ifPresent(queue -> queue.readCopy((view, submissions) -> findFailedChange(view, run))
+                        .join()
+                        .ifPresent(change -> queue.executeCommand(new Command.ReportLateFailures(change, run, failures))
+                                .join()));
+    }
+
+    private static Optional<ChangeId> findFailedChange(QueueView queue, BuildId run) {
+        return queue.getPendingAndHeldChanges().stream()
+                .filter(change -> change.getConclusiveBuilds().stream()
+                        .anyMatch(build -> build.getRecord().findFailedJob(run) != null))
+                .map(PendingChange::getId)
+                .findFirst();
     }
 
     private BuildId requireCiRun(ApiCall call) {

@@ -131,9 +131,13 @@ class CiRunRoutesTest {
                 RUN, BuildReport.of(BuildResult.FAILED), /* hasBranch= */ true, /* keepsSlot= */ true));
 
         assertThat(uploadXml("tools-ci", "b2", FAILURE_REPORT).statusCode()).isEqualTo(404);
-        assertThat(uploadXml("ci", "b2", FAILURE_REPORT).statusCode()).isEqualTo(200);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(uploadXml("ci", "b2", FAILURE_REPORT).statusCode()).isEqualTo(200);
+        }
 
         assertThat(server.createClient("admin").getBuildTests("b2").tests()).hasSize(1);
+        assertThat(server.client.getChange("a").builds().get(0).failedTests())
+                .containsExactly(new FailedTestDetail("x", "Cart#adds", "<b>3</b>"));
     }
 
     @Test

@@ -312,6 +312,21 @@ public sealed interface Command {
     }
 
     /**
+     * Adds {@code tests} to the finished build of {@code change} that {@code run} has failed. The other checks of a run on the team's CI
+     * continue after the first failure. A retry has no effect.
+     */
+    record ReportLateFailures(ChangeId change, BuildId run, List<FailedTest> tests) implements Command {
+        public ReportLateFailures {
+            tests = TestResults.limitFailedTests(tests);
+        }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /**
      * Permits one push of {@code branches}, whose runs must be running and have none yet. Their {@code pushNumber} must follow that of
      * the previous push, so that two leaders cannot use the same.
      */

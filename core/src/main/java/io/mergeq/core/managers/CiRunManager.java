@@ -16,9 +16,11 @@ import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.CiBranch;
 import io.mergeq.core.model.CiLedger;
 import io.mergeq.core.model.CiStart;
+import io.mergeq.core.model.ReportedFailure;
 import io.mergeq.core.model.RunRecord;
 import io.mergeq.core.model.RunSpec;
 import io.mergeq.core.model.WorkerSession;
+import io.mergeq.core.state.Build;
 import io.mergeq.core.state.QueueState;
 import io.mergeq.core.state.Run;
 import io.mergeq.core.state.SlotLedger;
@@ -161,6 +163,19 @@ final class CiRunManager {
                 successor.recordCiStart(record.ciStart(), record.url(), record.ciCheckStates());
             }
         }
+    }
+
+    void recordLateFailures(Command.ReportLateFailures command) throws CommandRejectedException {
+        for (Build build : state.requirePendingOrHeldChange(command.change()).getConclusiveBuilds()) {
+            String job = build.getRecord().findFailedJob(command.run());
+            if (job != null && !build.isGroup()) {
+                command.tests()
+                        .forEach(test -> build.addReportedFailure(new ReportedFailure(test, job, state.getTimeMs())));
+                return;
+            }
+        }
+        throw new CommandRejectedException(
+                UNKNOWN_BUILD, "run " + command.run() + " has failed no build of change " + command.change());
     }
 
     /** The run gets a new id, because that of {@code branch} may come from another cluster. */

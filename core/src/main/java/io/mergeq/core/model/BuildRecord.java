@@ -71,6 +71,15 @@ public record BuildRecord(
                                 .toList());
     }
 
+    /** Returns the name of the job that has failed in {@code run}, or null. */
+    public @Nullable String findFailedJob(BuildId run) {
+        return jobs.stream()
+                .filter(job -> run.equals(job.run()) && job.result() == BuildResult.FAILED)
+                .map(JobStatus::name)
+                .findFirst()
+                .orElse(null);
+    }
+
     /** See {@link BuildReport#addedDependencies}. */
     public List<String> addedDependencies() {
         return completion == null ? List.of() : completion.report().addedDependencies();
@@ -113,7 +122,8 @@ public record BuildRecord(
     public long getFailureDelayMs(Predicate<FailedTest> filter) {
         for (ReportedFailure failure : reportedFailures) {
             if (filter.test(failure.test())) {
-                return failure.reportedAtMs() - spec.fundedAtMs();
+                return Math.min(failure.reportedAtMs(), completion == null ? Long.MAX_VALUE : completion.finishedAtMs())
+                        - spec.fundedAtMs();
             }
         }
         return getDurationMs();
