@@ -21,9 +21,15 @@ without this, seed 2 fails a valid change.
 | Option | Result |
 | --- | --- |
 | A third failure for every verdict on a CI | Not built: every defect would keep its dependents waiting for one more run, and a run and its hedge are lost together anyway |
-| The CI's own report | A commit status `error` and a cancelled job already count as no result. GitHub concludes a lost job with `failure`; its annotation's text is undocumented and costs a request for each failure |
+| The text of GitHub's annotation of a lost job | Not built: it is undocumented, and has several wordings |
 
-**Limits.** A loss of one run, or of runs that all started within 2 s, is indistinguishable from a flake and counts as one. So does a loss that a CI reports more slowly. A planner that is rebuilt from a snapshot before the discard does not know the burst.
+**One runner on GitHub.** GitHub concludes a lost job with `failure`, but none of its steps has failed: the running step has no conclusion or is cancelled, or the job has no steps.
+Pull requests [115569](https://github.com/ClickHouse/ClickHouse/pull/115569) of ClickHouse and [7817](https://github.com/isaac-sim/IsaacLab/pull/7817) of IsaacLab show such jobs; mergeq was not run on GitHub.
+`LostJobDetector` reads the steps of a failed job, and counts it as cancelled unless one has failed. A change that kills its runner still fails, after eight losses.
+That costs one REST request for each failed required job, and for the first failed job of a workflow. `GitHubCiIT.jobOfALostRunnerIsNoFailure` tests it.
+Buildbot repeats the build of a lost worker, and a commit status `error` already counts as no result.
+
+**Limits.** On a CI that reports a lost runner exactly like a failed test, a loss of one run, or of runs that all started within 2 s, is indistinguishable from a flake and counts as one. So does a loss that a CI reports more slowly. A planner that is rebuilt from a snapshot before the discard does not know the burst.
 `CiSimulationTest.lossOfOneChangesRunnersAndOneFlakeFailNoChange` is expected to fail. Its statuses are those of two flakes, so only the further failure of the table above would help.
 
 **Also found.** `SimulationTest` with jobs never decided a change in seed 5, with or without this monitor. While a change lacked a confirming worker, `BaselineChecks` ignored the passed checks, so with a size limit

@@ -49,7 +49,7 @@ public record BranchRules(int approvalCount, List<RequiredCheck> requiredChecks)
      * @param appId the GitHub App that reported it, 0 for none, or {@link #HIDDEN_APP_ID}
      */
     public record Check(String name, long appId, CommitStatus.State state) {
-        /** Stands for a private App that GitHub does not name, and whose check it calls required. */
+        /** Stands for a private App that GitHub does not name. It satisfies no check that is required of one App. */
         public static final long HIDDEN_APP_ID = -1;
     }
 
@@ -72,7 +72,13 @@ public record BranchRules(int approvalCount, List<RequiredCheck> requiredChecks)
         for (RequiredCheck required : requiredChecks) {
             List<Check> matches = checks.stream().filter(required.matcher()).toList();
             if (matches.isEmpty() && !required.name().equals(CodeHost.STATUS_NAME)) {
-                return "required check " + required.name() + " has not started";
+                boolean hasHiddenApp = checks.stream()
+                        .anyMatch(check -> check.appId() == Check.HIDDEN_APP_ID
+                                && check.name().equals(required.name()));
+                return "required check " + required.name()
+                        + (hasHiddenApp
+                                ? " is from an unidentified private App; give that App a logo, or accept any source"
+                                : " has not started");
             }
             for (Check check : matches) {
                 if (check.state() != CommitStatus.State.SUCCESS) {

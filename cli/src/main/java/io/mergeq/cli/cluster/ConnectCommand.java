@@ -200,7 +200,6 @@ public final class ConnectCommand implements Callable<Integer> {
         return queues.isEmpty()
                 ? List.of(new QueueBranch("", landing))
                 : queues.stream()
-                        .filter(queue -> !queue.hasPattern())
                         .map(queue -> new QueueBranch(
                                 Strings.nullToEmpty(queue.branch()),
                                 landing.withMergeMethod(Objects.requireNonNullElse(

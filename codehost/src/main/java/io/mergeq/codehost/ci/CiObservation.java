@@ -50,7 +50,7 @@ public record CiObservation(String commit, List<Report> reports, List<Workflow> 
                     parsedState == CheckState.FAILED ? continuation : Continuation.NONE);
         }
 
-        Report withState(CheckState newState) {
+        public Report withState(CheckState newState) {
             return new Report(check, reporter, newState, url, attemptId, continuation);
         }
     }

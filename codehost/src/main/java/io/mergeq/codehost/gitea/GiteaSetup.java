@@ -88,7 +88,13 @@ final class GiteaSetup {
         JsonNode repository = administrator.repository.getJson("");
         return Streams.concat(
                         settings,
-                        branches.stream().flatMap(branch -> listBranchRequirements(repository, branch)),
+                        branches.stream()
+                                .filter(branch -> !branch.isPattern())
+                                .flatMap(branch -> listBranchRequirements(repository, branch)),
+                        branches.stream()
+                                .filter(QueueBranch::isPattern)
+                                .limit(1)
+                                .map(unused -> requireAllowlists(QueueBranch.FENCE_PATTERN, /* isFence= */ true)),
                         requireTeamAccess(),
                         ci.stream().flatMap(this::listCiRequirements),
                         webhookUrls.stream().map(this::requireWebhook))
@@ -284,7 +290,7 @@ final class GiteaSetup {
                                             .asBoolean()
                                     && listAllowedUsers(rule, action).contains(botName));
                 },
-                () -> !isFence
+                () -> !isFence || branch.equals(QueueBranch.FENCE_PATTERN)
                         ? List.of(writeAllowlists(branch, actions, isFence))
                         // The queue creates this branch later. Changes are undone in reverse order.
                         : List.of(

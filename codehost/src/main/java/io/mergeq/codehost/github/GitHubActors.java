@@ -12,19 +12,26 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Reads what users and Apps may do. Thread-safe. */
 final class GitHubActors {
     private static final Set<String> WRITE_PERMISSIONS = Set.of("WRITE", "MAINTAIN", "ADMIN");
     private static final Duration APP_MAX_AGE = Duration.ofHours(1);
+    private static final Duration LOGO_MAX_AGE = Duration.ofMinutes(5);
+    private static final Pattern APP_LOGO_URL = Pattern.compile("/in/(\\d{1,18})(\\?|$)");
 
     private final GitHubApi api;
     private final Cache<String, Boolean> writePermissions;
     private final Cache<String, Boolean> teamMemberships;
     private final Cache<String, JsonNode> appsBySlug =
             CacheBuilder.newBuilder().expireAfterWrite(APP_MAX_AGE).build();
+    private final Cache<String, Optional<Long>> privateAppIdsByLogin =
+            CacheBuilder.newBuilder().expireAfterWrite(LOGO_MAX_AGE).build();
     private final Cache<Long, JsonNode> appIdsBySuite =
             CacheBuilder.newBuilder().expireAfterAccess(APP_MAX_AGE).build();
 
@@ -54,6 +61,24 @@ final class GitHubActors {
                 () -> api.server
                         .findJson("/apps/" + JsonClient.encodeText(slug), /* absentStatus= */ 403)
                         .orElse(MissingNode.getInstance()));
+    }
+
+    /** Returns the id of the App behind {@code actor}. That of a private App is only in the address of its logo, if it has one. */
+    Optional<Long> findAppId(JsonNode actor) {
+        JsonNode id = readApp(actor).path("id");
+        if (id.isNumber()) {
+            return Optional.of(id.asLong());
+        }
+        String login = formatLogin(actor);
+        return Caches.loadValue(
+                privateAppIdsByLogin,
+                login,
+                () -> api.server
+                        .findJson("/users/" + JsonClient.encodeText(login), /* absentStatus= */ 403)
+                        .map(account ->
+                                APP_LOGO_URL.matcher(account.path("avatar_url").asText()))
+                        .filter(Matcher::find)
+                        .map(logo -> Long.valueOf(logo.group(1))));
     }
 
     /** Returns the id of the App that owns a check suite, or a missing node. Unlike GraphQL, the REST API names a private App. */

@@ -152,11 +152,13 @@ final class GitHubChecks {
         if (check.has("context") && !GitHubActors.isApp(creator)) {
             return 0;
         }
-        JsonNode id =
-                check.has("context") ? actors.readApp(creator).path("id") : check.at("/checkSuite/app/databaseId");
+        if (check.has("context")) {
+            return actors.findAppId(creator).orElse(BranchRules.Check.HIDDEN_APP_ID);
+        }
+        JsonNode id = check.at("/checkSuite/app/databaseId");
         if (!id.isNumber() && check.at("/checkSuite/databaseId").isNumber()) {
             id = actors.readSuiteAppId(check.at("/checkSuite/databaseId").asLong());
         }
-        return id.asLong(check.path("isRequired").asBoolean() ? BranchRules.Check.HIDDEN_APP_ID : 0);
+        return id.asLong(BranchRules.Check.HIDDEN_APP_ID);
     }
 }

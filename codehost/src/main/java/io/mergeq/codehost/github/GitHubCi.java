@@ -67,6 +67,7 @@ final class GitHubCi implements CiHost {
     private final GitHubApi api;
     private final GitHubPager pager;
     private final GitHubActors actors;
+    private final LostJobDetector lostJobs;
     private final CiCanceller canceller;
     private final SlidingWindowLimit queryLimit;
     private final SlidingWindowLimit restLimit;
@@ -83,6 +84,7 @@ final class GitHubCi implements CiHost {
         // A batch that had to wait for the permit of a page would never be finished at the limit.
         this.pager = new GitHubPager(api, queryLimit::recordEvent);
         this.actors = new GitHubActors(api, Duration.ZERO);
+        this.lostJobs = new LostJobDetector(api.repository, () -> acquirePermit(limits.ciRestReads));
         this.canceller =
                 new ActionsCanceller(api.repositoryWrites, this::readObservations, writePermits, limits.ciTicker);
     }
@@ -143,7 +145,10 @@ final class GitHubCi implements CiHost {
             List<Workflow> workflows = parseWorkflows(commit);
             maxWorkflowCount.accumulateAndGet(workflows.size(), Math::max);
             try {
-                observations.put(run, new CiObservation(run.commit(), readReports(run, commit), workflows, readAt));
+                List<Workflow> corrected = workflows.stream()
+                        .map(workflow -> lostJobs.cancelLostJobs(run, workflow))
+                        .toList();
+                observations.put(run, new CiObservation(run.commit(), readReports(run, commit), corrected, readAt));
             } catch (DeferredReadException e) {
                 // The other runs may need no further request.
             }

@@ -220,8 +220,6 @@ record GitHubRules(
         String name = required.path("context").asText();
         long appId = required.path("integration_id").asLong();
         return new BranchRules.RequiredCheck(
-                name,
-                check -> check.name().equals(name)
-                        && (appId <= 0 || check.appId() == appId || check.appId() == BranchRules.Check.HIDDEN_APP_ID));
+                name, check -> check.name().equals(name) && (appId <= 0 || check.appId() == appId));
     }
 }

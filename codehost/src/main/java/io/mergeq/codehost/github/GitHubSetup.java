@@ -2,6 +2,7 @@ package io.mergeq.codehost.github;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
@@ -54,7 +55,7 @@ record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, 
         if (ci.isPresent()) {
             requirements.addAll(requireRuleset(CiSetup.BRANCH_DIRECTORY + "/**/*", CiSetup.SAMPLE_BRANCH));
         }
-        for (QueueBranch branch : branches) {
+        for (QueueBranch branch : Iterables.filter(branches, branch -> !branch.isPattern())) {
             String name = branch.resolveName(defaultBranch);
             branch.findOwnFence(defaultBranch).ifPresent(fence -> requirements.addAll(requireRuleset(fence, fence)));
             requirements.addAll(requireRuleset(name, name));
@@ -63,6 +64,10 @@ record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, 
                             GitHubRules.readRules(api, branch.name(), branch.landing())
                                     .unsupportedRules())
                     .forEach(requirements::add);
+        }
+        if (branches.stream().anyMatch(QueueBranch::isPattern)) {
+            requirements.addAll(
+                    requireRuleset(QueueBranch.FENCE_PATTERN, QueueBranch.FENCE_PATTERN.replace("*", "=sample")));
         }
         SetupRequirement.requireRemoval(GitHubRules.listFenceRestrictions(api, landing))
                 .forEach(requirements::add);
@@ -149,7 +154,7 @@ record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, 
                         "the ruleset for branch " + branch, "/rulesets/" + ruleset.path("id"))
                 .withExpectedFields(((ObjectNode) ruleset).retain("rules", "conditions"));
         // The queue creates the fence later. Changes are undone in reverse order.
-        return branch.startsWith(LandingConfig.FENCE_BRANCH)
+        return branch.startsWith(LandingConfig.FENCE_BRANCH) && !branch.equals(QueueBranch.FENCE_PATTERN)
                 ? List.of(
                         SetupChange.forCreation(
                                 "branch " + branch, "/git/refs/" + JsonClient.encodeText("heads/" + branch)),

@@ -66,7 +66,8 @@ abstract class AbstractSeveralRepositoriesIT {
     void connectProtectsEachQueuesBranchAndAddsARepositoryWithoutARestart() throws IOException {
         assertThat(monorepo.connectHost())
                 .containsPattern("CONFIGURED [^\n]*branch release-1")
-                .containsPattern("CONFIGURED [^\n]*branch mergeq/fence-release-1");
+                .containsPattern("CONFIGURED [^\n]*branch mergeq/fence-release-1")
+                .containsPattern("CONFIGURED [^\n]*branch mergeq/fence-\\*");
         Optional<ProcessHandle> coordinator = findCoordinatorProcess();
 
         String administratorToken = monorepo.queryHost(host -> Iterables.getLast(host.getConnectArguments()));

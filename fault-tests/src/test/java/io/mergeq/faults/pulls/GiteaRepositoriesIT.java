@@ -1,6 +1,7 @@
 package io.mergeq.faults.pulls;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangePriority;
@@ -143,6 +144,15 @@ class GiteaRepositoriesIT extends AbstractSeveralRepositoriesIT {
                 "the removal of queue releases/9",
                 () -> monorepo.getClient().getQueues().listQueues().queues().stream()
                         .noneMatch(queue -> queue.name().equals("releases/9")));
+    }
+
+    @Test
+    @Order(13)
+    void noWriterCanPushTheFenceOfALaterReleaseBranch() {
+        String url = server.getPushUrl(TestHost.WRITERS.get(0));
+
+        assertThatThrownBy(() -> monorepo.getRepository().runGit("push", url, "main:refs/heads/mergeq/fence-release-8"))
+                .hasMessageContaining("protected branch");
     }
 
     private static String readRemoteError(QueueClient queue) {

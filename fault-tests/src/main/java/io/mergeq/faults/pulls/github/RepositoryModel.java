@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of the repository on the test server. Callers synchronize on it. */
 final class RepositoryModel {
+    /** The field of a check run that is true if its runner was lost. No API shows it. */
+    static final String LOST_RUNNER_FIELD = "lost_runner";
+
     static final int APP_ID = 4242;
     static final int CI_APP_ID = 15;
 
@@ -200,6 +203,10 @@ final class RepositoryModel {
                 .orElseThrow();
     }
 
+    CheckRun getCheckRun(int id) {
+        return checkRuns.get(id - 1);
+    }
+
     int createCheckRun(int appId, JsonNode fields) {
         CheckRun run = new CheckRun(checkRuns.size() + 1, appId, Json.MAPPER.createObjectNode());
         checkRuns.add(run);
@@ -249,8 +256,8 @@ final class RepositoryModel {
         List<JsonNode> rules = new ArrayList<>();
         for (int index = 0; index < rulesets.size(); index++) {
             if (Json.listTexts(rulesets.get(index).at("/conditions/ref_name/include")).stream()
-                    .anyMatch(pattern -> pattern.endsWith("/**/*")
-                            ? ref.startsWith(pattern.replace("**/*", ""))
+                    .anyMatch(pattern -> pattern.endsWith("*")
+                            ? ref.startsWith(pattern.replace("**/*", "").replace("*", ""))
                             : ref.equals(pattern))) {
                 for (JsonNode rule : rulesets.get(index).path("rules")) {
                     rules.add(((ObjectNode) rule).deepCopy().put("ruleset_id", index));

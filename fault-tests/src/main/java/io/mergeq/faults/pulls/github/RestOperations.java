@@ -33,6 +33,15 @@ record RestOperations(RepositoryModel model, String repositoryUrl, String instal
             case "apps/get-by-slug" ->
                 Optional.ofNullable(model.settings.publicApps.get(parameter.apply("app_slug")))
                         .orElseThrow(() -> new HttpResponseException(404, "Not Found"));
+            case "users/get-by-username" ->
+                Map.of(
+                        "avatar_url",
+                        repositoryUrl
+                                + Optional.ofNullable(model.settings.appIdsWithLogos.get(parameter.apply("username")))
+                                        .map(id -> "/in/" + id + "?v=4")
+                                        .orElse("/u/" + RepositoryModel.CI_APP_ID + "?v=4"));
+            case "actions/get-job-for-workflow-run" ->
+                Map.of("steps", List.of(convertStep(model.getCheckRun(Integer.parseInt(parameter.apply("job_id"))))));
             case "apps/get-webhook-config-for-app" -> model.webhookSettings;
             case "apps/update-webhook-config-for-app" -> {
                 model.webhookSettings = body;
@@ -166,6 +175,16 @@ record RestOperations(RepositoryModel model, String repositoryUrl, String instal
                 Map.of("id", model.updateCheckRun(Integer.parseInt(parameter.apply("check_run_id")), body));
             default -> throw new UnsupportedOperationException("the test server lacks the operation " + operation.id());
         };
+    }
+
+    /** The only step of {@code job} has the job's conclusion, or none if its runner was lost. */
+    private static JsonNode convertStep(RepositoryModel.CheckRun job) {
+        boolean isLost = job.fields().path(RepositoryModel.LOST_RUNNER_FIELD).asBoolean();
+        return Json.MAPPER
+                .createObjectNode()
+                .put(
+                        "conclusion",
+                        isLost ? null : job.fields().path("conclusion").asText(null));
     }
 
     /** Converts the fields of a {@code StatusContext}. */

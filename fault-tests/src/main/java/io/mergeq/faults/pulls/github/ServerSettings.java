@@ -33,6 +33,9 @@ final class ServerSettings {
     /** The events to which mergeq's App subscribes. */
     final List<String> events = new ArrayList<>(List.of("pull_request", "pull_request_review", "check_run", "status"));
 
+    /** The ids of the private Apps that have a logo, by their accounts' logins. Others show the picture of their owner. */
+    final Map<String, Integer> appIdsWithLogos = new HashMap<>();
+
     /** The Apps that anyone can read, by slug. All others but mergeq's own are private. */
     final Map<String, Map<String, Object>> publicApps = new HashMap<>();
 

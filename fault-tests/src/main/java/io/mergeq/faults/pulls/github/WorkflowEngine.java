@@ -26,6 +26,10 @@ import java.util.function.BooleanSupplier;
 final class WorkflowEngine implements AutoCloseable {
     static final long POLL_INTERVAL_MS = 50;
     static final int MAX_WORKFLOWS_PER_WINDOW = 500;
+
+    /** The result of a step whose runner was lost. The job then fails, and the step has no conclusion. */
+    static final String LOST_RUNNER = "lost runner";
+
     private static final Duration WINDOW = Duration.ofSeconds(10);
     private static final int FIRST_WORKFLOW_ID = 1_000;
     private static final String SUCCESS = "success";
@@ -187,6 +191,12 @@ final class WorkflowEngine implements AutoCloseable {
                 Thread.currentThread().interrupt();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
+            }
+        }
+        if (conclusion.equals(LOST_RUNNER)) {
+            conclusion = "failure";
+            synchronized (model) {
+                model.getCheckRun(checkRunId).fields().put(RepositoryModel.LOST_RUNNER_FIELD, true);
             }
         }
         updateJob(checkRunId, createFields(run, job, "conclusion", conclusion));

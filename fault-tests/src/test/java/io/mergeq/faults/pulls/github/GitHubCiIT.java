@@ -123,6 +123,26 @@ class GitHubCiIT extends AbstractGitHubClientIT {
         assertThat(readState(run).url()).endsWith("/actions/runs/" + workflow.id);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false, FAILED", "true, false, CANCELLED", "false, true, FAILED", "true, true, CANCELLED"})
+    void jobOfALostRunnerIsNoFailure(boolean isLost, boolean hasSummary, Phase expected) {
+        CiRun run = createRun(ACTIONS);
+        WorkflowEngine.Step step = (commit, isCancelled) -> isLost ? WorkflowEngine.LOST_RUNNER : "failure";
+        try (WorkflowEngine engine = new WorkflowEngine(server.getModel())) {
+            startPush(
+                    engine,
+                    run,
+                    new Workflow(
+                            "",
+                            hasSummary
+                                    ? List.of(Job.create("unit", step), Job.createSummary("test", "unit"))
+                                    : List.of(Job.create("test", step))));
+
+            assertThat(awaitState(run, state -> state.result() != null).result())
+                    .isEqualTo(expected);
+        }
+    }
+
     @Test
     void checkThatNoWorkflowHasIsNamed() {
         CiRun run = createRun(ACTIONS);

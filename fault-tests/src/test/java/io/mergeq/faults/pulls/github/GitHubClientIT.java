@@ -177,6 +177,32 @@ class GitHubClientIT extends AbstractGitHubClientIT {
         assertThat(findUnmetRequirement().isEmpty()).isEqualTo(expectedPassed);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, ", "1, has not started", ", unidentified private App"})
+    void commitStatusOfAPrivateAppCountsOnlyIfItsLogoNamesTheRequiredOne(Integer appIdOffset, String expectedReason) {
+        server.editModel(model -> {
+            model.settings.publicApps.clear();
+            if (appIdOffset != null) {
+                model.settings.appIdsWithLogos.put("private[bot]", RepositoryModel.CI_APP_ID + appIdOffset);
+            }
+            model.statusesByCommit.put(
+                    commit,
+                    Map.of(
+                            "__typename",
+                            "StatusContext",
+                            "context",
+                            TestHost.REQUIRED_CHECK,
+                            "state",
+                            "SUCCESS",
+                            "isRequired",
+                            true,
+                            "creator",
+                            GitHubServer.createUser("private[bot]")));
+        });
+        assertThat(findUnmetRequirement().isEmpty()).isEqualTo(expectedReason == null);
+        findUnmetRequirement().ifPresent(reason -> assertThat(reason).contains(expectedReason));
+    }
+
     @Test
     void onlyTheLatestRunOfACheckCounts() {
         addCheckRun(RepositoryModel.CI_APP_ID, "cancelled");
