@@ -2,6 +2,7 @@ package io.mergeq.coordinator.http;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ApiLimits;
@@ -26,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -36,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 /** Lists the pending changes in queue order, followed by the final ones, newest first. Of several queues, the pending ones are merged by age. */
 record ChangeListRoutes(QueueService service, QueueAccess access) {
     private static final int DEFAULT_PAGE_SIZE = 100;
+
+    /** A page ends early after this much work on the dependencies of its changes, because all queues share the thread that reads them. */
+    private static final long MAX_PAGE_STEP_COUNT = 20_000_000;
 
     void registerRoutes(ApiRouter router) {
         router.addRead("/v1/changes", this::listChanges, "queue", "state", "author", "target", "cursor", "limit");
@@ -140,13 +145,18 @@ record ChangeListRoutes(QueueService service, QueueAccess access) {
                         .map(change -> Map.entry(queue.getName(), change))
                         .toList())
                 .toList();
+        Map<QueueName, QueueView> queuesByName = Maps.uniqueIndex(queues, QueueView::getName);
+        long stepCount = 0;
         for (var entry : Iterables.mergeSorted(
                 lists, Comparator.comparingLong(each -> each.getValue().getSequence()))) {
             PendingChange change = entry.getValue();
             long sequence = change.getHoldHistory().firstSequence();
             boolean isListed = cursor.isListed(sequence);
-            if (!isListed && page.size() < limit) {
+            if (!isListed && page.size() < limit && stepCount < MAX_PAGE_STEP_COUNT) {
+                QueueView queue = Objects.requireNonNull(queuesByName.get(entry.getKey()));
+                stepCount -= queue.getGraphStepCount();
                 page.add(ChangeMapper.toSummary(change, entry.getKey()));
+                stepCount += queue.getGraphStepCount();
                 isListed = true;
             }
             listedBySequence.put(sequence, isListed);

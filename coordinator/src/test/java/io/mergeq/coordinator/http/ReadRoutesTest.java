@@ -68,6 +68,40 @@ class ReadRoutesTest {
     }
 
     @Test
+    void pageEndsEarlyWhenItsDependenciesAreCostlyToCount() {
+        // Two interleaved families with many common targets are the worst case of the search for dependencies.
+        for (int index = 0; index < 1_000; index++) {
+            String prefix = "family" + index % 2 + "/";
+            List<String> targets =
+                    IntStream.range(0, 200).mapToObj(target -> prefix + target).toList();
+            ChangeSpec spec = new ChangeSpec(new ChangeId("wide" + index), "bot", "", targets, 1, null);
+            server.service.applyCommand(
+                    new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "bot", "")));
+        }
+        List<ChangeSummary> changes = new ArrayList<>();
+        String cursor = null;
+        do {
+            long previousCount = countGraphSteps();
+            ChangePage page =
+                    server.client.listChanges(new ChangeFilter(ChangeState.PENDING, "bot", null), cursor, 1_000);
+            assertThat(countGraphSteps() - previousCount).isLessThan(21_000_000);
+            changes.addAll(page.changes());
+            cursor = page.nextCursor();
+        } while (cursor != null);
+
+        assertThat(changes)
+                .map(ChangeSummary::dependencyCount)
+                .isEqualTo(
+                        IntStream.range(0, 1_000).mapToObj(index -> index / 2).toList());
+    }
+
+    private long countGraphSteps() {
+        return server.service
+                .readCopy((queue, submissions) -> queue.getGraphStepCount())
+                .join();
+    }
+
+    @Test
     void filtersByATargetOfTheGreatestLength() {
         assertThat(server.sendGet("/v1/changes?target=" + "%E7%95%8C".repeat(1_000))
                         .statusCode())

@@ -290,7 +290,7 @@ public final class BuildManager {
                 state.graph.findSequences(spec.assumesLanded()),
                 state.graph.findSequences(spec.assumesNotLanded()),
                 new BuildRecord(spec, null, null, List.of(), null, statuses, List.of()));
-        members.forEach(member -> member.fundedBuildCount++);
+        members.forEach(state.graph::recordFunding);
         if (isGroup) {
             state.groups.addGroup(build);
         } else if (head != null) {
@@ -408,15 +408,18 @@ public final class BuildManager {
 
     /** Like {@link #refuteBuilds(PendingChange, PendingChange, boolean)}, for the builds that {@code filter} selects. */
     public void refuteBuilds(PendingChange head, PendingChange dependency, boolean landed, Predicate<Build> filter) {
+        state.graph.countSteps(1);
         List<String> sharedTargets = null;
         for (Build build : head.getBuilds()) {
             if (build.includesDependency(dependency) != landed
                     && filter.test(build)
                     && build.getRecord().cancelReason() != CancelReason.INVALIDATED) {
-                if (sharedTargets == null) {
-                    sharedTargets = head.getSpec().getSharedTargets(dependency.getSpec());
+                if (!build.isContradictedOnAllTargets()) {
+                    if (sharedTargets == null) {
+                        sharedTargets = head.getSpec().getSharedTargets(dependency.getSpec());
+                    }
+                    build.recordContradiction(sharedTargets);
                 }
-                build.recordContradiction(sharedTargets);
                 if (!landed) {
                     passes.recordAbsentChange(build);
                 }

@@ -11,11 +11,13 @@ import io.mergeq.core.model.CancelReason;
 import io.mergeq.core.model.ChangeList;
 import io.mergeq.core.model.Internal;
 import io.mergeq.core.model.MergeFailure;
+import io.mergeq.core.model.SequenceSet;
 import io.mergeq.core.state.Build;
 import io.mergeq.core.state.BuildSubject;
 import io.mergeq.core.state.GroupLedger;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueState;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -112,10 +114,17 @@ public final class GroupManager {
 
     /** Refutes the groups, except probes, whose tree has one of {@code changes}. A move may have reversed one of their edges. */
     public void refutePathsWith(List<PendingChange> changes) {
-        for (Build group : state.groups.listRelatedGroups(changes)) {
+        List<Build> groups = state.groups.listRelatedGroups(changes);
+        if (groups.isEmpty()) {
+            return;
+        }
+        Set<PendingChange> changeSet = new HashSet<>(changes);
+        SequenceSet sequences = PendingChange.collectSequences(changes);
+        for (Build group : groups) {
             if (group.getKind() != BuildKind.PROBE
-                    && changes.stream()
-                            .anyMatch(change -> group.getMembers().contains(change) || includesChange(group, change))) {
+                    && !group.getRecord().isContradicted()
+                    && (group.includesAnyDependency(sequences)
+                            || group.getMembers().stream().anyMatch(changeSet::contains))) {
                 refuteGroup(group, CancelReason.REFUTED);
             }
         }

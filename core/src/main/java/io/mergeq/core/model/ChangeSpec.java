@@ -71,6 +71,16 @@ public record ChangeSpec(
         return Collections.binarySearch(targets, target) >= 0;
     }
 
+    /** Returns whether {@link #getSharedTargets} has an element. */
+    public boolean sharesTarget(ChangeSpec other) {
+        if (affectsAllTargets() || other.affectsAllTargets()) {
+            return true;
+        }
+        return targets.size() > other.targets.size()
+                ? other.sharesTarget(this)
+                : targets.stream().anyMatch(other::listsTarget);
+    }
+
     /** Returns the elements of {@link #targets} that {@code other} affects too, sorted. */
     public List<String> getSharedTargets(ChangeSpec other) {
         if (affectsAllTargets() || other.affectsAllTargets()) {

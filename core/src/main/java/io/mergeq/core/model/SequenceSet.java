@@ -59,6 +59,15 @@ public final class SequenceSet {
         return bitmap.contains(Math.toIntExact(sequence));
     }
 
+    public boolean intersects(SequenceSet other) {
+        return RoaringBitmap.intersects(bitmap, other.bitmap);
+    }
+
+    /** Returns the greatest sequence, or -1 if the set is empty. */
+    public long findLastSequence() {
+        return bitmap.isEmpty() ? -1 : bitmap.last();
+    }
+
     /** Returns the set of the {@code limit} smallest sequences. */
     public SequenceSet selectFirst(int limit) {
         return limit >= size() ? this : new SequenceSet(bitmap.limit(limit));

@@ -165,6 +165,26 @@ public final class Build {
         return included.contains(dependency.getSequence());
     }
 
+    /** Like {@link #includesDependency}, for any of {@code sequences}. */
+    @Internal
+    public boolean includesAnyDependency(SequenceSet sequences) {
+        return included.intersects(sequences);
+    }
+
+    SequenceSet getIncludedSequences() {
+        return included;
+    }
+
+    SequenceSet getOmittedSequences() {
+        return omitted;
+    }
+
+    /** Returns whether no further outcome can add a contradicted target to this build of one change, which is not invalidated. */
+    @Internal
+    public boolean isContradictedOnAllTargets() {
+        return record.contradictedTargets().size() == getTargets().size();
+    }
+
     /** Returns the unresolved dependencies in the build's tree, in queue order, without reading the omitted ones. */
     public List<PendingChange> getIncludedDependencies() {
         return listDependencies(included);

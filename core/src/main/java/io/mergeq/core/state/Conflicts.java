@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /** Derives the edges of one change from the queues of its targets. No edge is stored. */
@@ -42,9 +42,14 @@ public final class Conflicts {
                 || queues.get(queues.size() - 1).hasChangeAhead(change);
     }
 
+    /** Most calls end at the first dependency, so this lists them only once it has tested some of them twice. */
     boolean allDependenciesMatch(Predicate<PendingChange> predicate) {
+        int testedCount = 0;
         for (TargetQueue queue : queues) {
-            for (int index = queue.countAhead(change) - 1; index >= 0; index--) {
+            if (testedCount > 0 && testedCount > getGraph().allChanges.countAhead(change)) {
+                return collectDependencies(Integer.MAX_VALUE).stream().allMatch(predicate);
+            }
+            for (int index = queue.countAhead(change) - 1; index >= 0; index--, testedCount++) {
                 if (!predicate.test(queue.get(index))) {
                     return false;
                 }
@@ -54,62 +59,79 @@ public final class Conflicts {
     }
 
     int countDependencies() {
-        TargetQueue longest =
-                queues.stream().max(Comparator.comparingInt(TargetQueue::size)).orElse(null);
-        if (longest == null) {
+        if (queues.isEmpty()) {
             return 0;
         }
-        String target = longest.getTarget();
+        getGraph().countSteps(queues.size());
+        TargetQueue longest = Collections.max(queues, Comparator.comparingInt(TargetQueue::size));
         int count = longest.countAhead(change);
-        for (PendingChange other : collectDistinct(
-                queue -> queue.getTarget().equals(target) ? List.of() : queue.getChangesAhead(change))) {
-            count += other.getSpec().listsTarget(target) ? 0 : 1;
+        if (count == getGraph().allChanges.countAhead(change)) {
+            return count;
+        } else if (queues.stream().mapToLong(TargetQueue::size).sum() > 2L * longest.size()) {
+            return collectDependencies(Integer.MAX_VALUE).size();
+        }
+        List<TargetQueue> otherQueues = queues.stream()
+                .filter(queue -> !queue.getTarget().equals(longest.getTarget()))
+                .toList();
+        for (PendingChange other :
+                createSearch(otherQueues, Long.MIN_VALUE, change.getRank()).collectChanges(Integer.MAX_VALUE)) {
+            count += other.getSpec().listsTarget(longest.getTarget()) ? 0 : 1;
         }
         return count;
     }
 
     List<PendingChange> listNearestDependencies(int limit) {
-        List<PendingChange> dependencies = collectDistinct(queue -> getSuffix(queue.getChangesAhead(change), limit));
-        dependencies.sort(PendingChange.QUEUE_ORDER);
-        return getSuffix(dependencies, limit);
+        List<PendingChange> dependencies = sortChanges(collectDependencies(limit));
+        return dependencies.subList(Math.max(0, dependencies.size() - limit), dependencies.size());
     }
 
     List<PendingChange> listDependents() {
-        List<PendingChange> dependents = collectDistinct(queue -> queue.getChangesBehind(change));
-        dependents.sort(PendingChange.QUEUE_ORDER);
-        return dependents;
+        return listChangesUpTo(Long.MAX_VALUE);
     }
 
     /** Returns the conflicting changes between the change's own rank and {@code rank}, in queue order. */
     public List<PendingChange> listChangesUpTo(long rank) {
-        List<PendingChange> changes = collectDistinct(
-                queue -> queue.getChangesBetween(Math.min(rank, change.getRank()), Math.max(rank, change.getRank())));
-        changes.sort(PendingChange.QUEUE_ORDER);
-        return changes;
+        return queues.isEmpty() ? List.of() : sortChanges(createSearch(rank).collectChanges(Integer.MAX_VALUE));
+    }
+
+    /** Like {@link #listChangesUpTo}, without those that have never had a build. */
+    public List<PendingChange> listBuiltChangesUpTo(long rank) {
+        return queues.isEmpty() ? List.of() : sortChanges(createSearch(rank).collectBuiltChanges());
     }
 
     /** Like {@link #listDependents}, without those that have never had a build. */
     public List<PendingChange> listBuiltDependents() {
-        List<PendingChange> dependents = collectDistinct(queue -> queue.listBuiltChangesBehind(change));
-        dependents.sort(PendingChange.QUEUE_ORDER);
-        return dependents;
+        return listBuiltChangesUpTo(Long.MAX_VALUE);
     }
 
-    private List<PendingChange> collectDistinct(Function<TargetQueue, List<PendingChange>> selector) {
-        List<PendingChange> result = new ArrayList<>();
-        for (TargetQueue queue : queues) {
-            for (PendingChange other : selector.apply(queue)) {
-                if (!other.visited) {
-                    other.visited = true;
-                    result.add(other);
-                }
-            }
-        }
-        result.forEach(other -> other.visited = false);
-        return result;
+    /** Returns whether {@link #listChangesUpTo} has an element. */
+    public boolean hasChangeUpTo(long rank) {
+        return queues.stream()
+                .anyMatch(queue -> !queue.getChangesBetween(
+                                Math.min(rank, change.getRank()), Math.max(rank, change.getRank()))
+                        .isEmpty());
     }
 
-    private static List<PendingChange> getSuffix(List<PendingChange> changes, int maxLength) {
-        return changes.size() <= maxLength ? changes : changes.subList(changes.size() - maxLength, changes.size());
+    private List<PendingChange> collectDependencies(int limitPerTarget) {
+        return queues.isEmpty()
+                ? new ArrayList<>()
+                : createSearch(Long.MIN_VALUE).collectChanges(limitPerTarget);
+    }
+
+    private ConflictSearch createSearch(long rank) {
+        return createSearch(queues, Math.min(rank, change.getRank()), Math.max(rank, change.getRank()));
+    }
+
+    private ConflictSearch createSearch(List<TargetQueue> searchedQueues, long lowerRank, long upperRank) {
+        return new ConflictSearch(getGraph(), searchedQueues, lowerRank, upperRank);
+    }
+
+    private DependencyGraph getGraph() {
+        return Objects.requireNonNull(change.graph);
+    }
+
+    private static List<PendingChange> sortChanges(List<PendingChange> changes) {
+        changes.sort(PendingChange.QUEUE_ORDER);
+        return changes;
     }
 }

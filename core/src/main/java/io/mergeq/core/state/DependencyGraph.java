@@ -26,13 +26,17 @@ import org.jspecify.annotations.Nullable;
  */
 @Internal
 public final class DependencyGraph {
-    public final OmissionIndex omissions = new OmissionIndex();
+    public final OmissionIndex omissions = new OmissionIndex(this);
     public final DisplacementIndex displacements = new DisplacementIndex();
 
     /** At least the changes with a failed build that counts. It is derived state, so no result may depend on its order. */
     private final Set<PendingChange> failingChanges = new LinkedHashSet<>();
 
-    private final TargetQueue allChanges = new TargetQueue("");
+    final TargetQueue allChanges = new TargetQueue("");
+
+    /** The changes that have had a build. */
+    final TargetQueue builtChanges = new TargetQueue("");
+
     private final TargetQueue wildcardChanges = new TargetQueue(ChangeSpec.ALL_TARGETS);
     private final Map<String, TargetQueue> queuesByTarget =
             new HashMap<>(Map.of(ChangeSpec.ALL_TARGETS, wildcardChanges));
@@ -42,6 +46,35 @@ public final class DependencyGraph {
 
     /** Whether {@link MoveManager} must compare the order with the urgencies. */
     public boolean orderStale;
+
+    private long stepCount;
+    private long reorderingCount;
+
+    /** See {@link QueueView#getGraphStepCount}. */
+    public long getStepCount() {
+        return stepCount;
+    }
+
+    public void countSteps(long count) {
+        stepCount += count;
+    }
+
+    /** Returns a number that rises whenever a change moves or leaves the graph. It differs between replicas. */
+    public long getReorderingCount() {
+        return reorderingCount;
+    }
+
+    /** Returns the changes that have had a build, in queue order. */
+    public List<PendingChange> getBuiltChanges() {
+        return builtChanges;
+    }
+
+    /** Counts a build of {@code member}, which may be held. */
+    public void recordFunding(PendingChange member) {
+        if (member.fundedBuildCount++ == 0 && member.graph != null) {
+            builtChanges.insertChange(member);
+        }
+    }
 
     public long estimateIndexBytes() {
         return (long) HeapSizes.INDEXED_TARGET_BYTES * (queuesByTarget.size() - 1);
@@ -119,6 +152,7 @@ public final class DependencyGraph {
 
     public void removeChange(PendingChange change) {
         orderStale |= change.isPrioritized();
+        reorderingCount++;
         changesById.remove(change.getId());
         changesBySequence.remove(change.getSequence());
         changesByAuthor.computeIfPresent(change.getSpec().author(), (unused, authorChanges) -> {
@@ -159,6 +193,7 @@ public final class DependencyGraph {
     /** Moves {@code change} to the rank of {@code position} and {@code moveBarrier}, and returns the change that then follows it. */
     @Nullable
     public PendingChange moveChange(PendingChange change, QueuePosition position, @Nullable Long moveBarrier) {
+        reorderingCount++;
         forEachContainingQueue(change, queue -> queue.removeChange(change));
         displacements.removeChange(change);
         change.setPosition(position);
@@ -193,14 +228,19 @@ public final class DependencyGraph {
         return List.copyOf(successors);
     }
 
+    /** Returns the queue of each target that {@code change}, which is in the graph, lists. */
+    List<TargetQueue> getTargetQueues(PendingChange change) {
+        return change.getSpec().affectsAllTargets()
+                ? List.of(wildcardChanges)
+                : change.getConflictQueues()
+                        .subList(0, change.getSpec().targets().size());
+    }
+
     private void forEachContainingQueue(PendingChange change, Consumer<TargetQueue> action) {
         action.accept(allChanges);
-        if (change.getSpec().affectsAllTargets()) {
-            action.accept(wildcardChanges);
-        } else {
-            change.getConflictQueues()
-                    .subList(0, change.getSpec().targets().size())
-                    .forEach(action);
+        if (change.hasHadBuild()) {
+            action.accept(builtChanges);
         }
+        getTargetQueues(change).forEach(action);
     }
 }

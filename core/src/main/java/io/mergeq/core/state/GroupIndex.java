@@ -38,14 +38,18 @@ final class GroupIndex {
         }
     }
 
-    void collectGroups(PendingChange change, Collection<Build> result) {
-        result.addAll(probesByIncludedChange.getOrDefault(change.getId(), Set.of()));
-        if (change.getSpec().affectsAllTargets()) {
+    void collectGroups(List<PendingChange> changes, Collection<Build> result) {
+        changes.forEach(change -> result.addAll(probesByIncludedChange.getOrDefault(change.getId(), Set.of())));
+        if (changes.stream().anyMatch(change -> change.getSpec().affectsAllTargets())) {
             result.addAll(targetsByPath.keySet());
-            return;
+        } else if (!targetsByPath.isEmpty()) {
+            result.addAll(pathsByTarget.getOrDefault(ChangeSpec.ALL_TARGETS, Set.of()));
+            changes.stream()
+                    .flatMap(change -> change.getSpec().targets().stream())
+                    .filter(pathsByTarget::containsKey)
+                    .distinct()
+                    .forEach(target -> result.addAll(pathsByTarget.getOrDefault(target, Set.of())));
         }
-        result.addAll(pathsByTarget.getOrDefault(ChangeSpec.ALL_TARGETS, Set.of()));
-        change.getSpec().targets().forEach(target -> result.addAll(pathsByTarget.getOrDefault(target, Set.of())));
     }
 
     private static List<ChangeId> listIncludedIds(Build probe) {

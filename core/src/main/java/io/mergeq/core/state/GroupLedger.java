@@ -41,10 +41,8 @@ public final class GroupLedger {
             return List.of();
         }
         Set<Build> related = new HashSet<>();
-        for (PendingChange change : changes) {
-            related.addAll(change.groups);
-            index.collectGroups(change, related);
-        }
+        changes.forEach(change -> related.addAll(change.groups));
+        index.collectGroups(changes, related);
         return related.stream().sorted(Build.FUNDING_ORDER).toList();
     }
 

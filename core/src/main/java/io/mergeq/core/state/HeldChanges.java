@@ -35,6 +35,18 @@ public final class HeldChanges {
 
     private @Nullable MainlineHealth evaluatedHealth;
 
+    private long modificationCount;
+
+    /** Returns a number that rises whenever a change is held or released, or with {@link #recordModification}. It differs between replicas. */
+    public long getModificationCount() {
+        return modificationCount;
+    }
+
+    /** Must follow a modification of the urgency or the targets of a change that may be held. */
+    public void recordModification() {
+        modificationCount++;
+    }
+
     public @Nullable PendingChange findChange(@Nullable ChangeId id) {
         return changesById.get(id);
     }
@@ -111,6 +123,7 @@ public final class HeldChanges {
     }
 
     private void removeFromReason(PendingChange change) {
+        recordModification();
         Set<PendingChange> changes = changesByReason.get(change.holdReason);
         if (changes != null) {
             changes.remove(change);

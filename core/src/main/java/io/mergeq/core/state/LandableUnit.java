@@ -17,7 +17,7 @@ public record LandableUnit(
     public static List<LandableUnit> findUnits(QueueView queue, int changeLimit) {
         List<LandableUnit> units = new ArrayList<>();
         Set<PendingChange> earlierChanges = new HashSet<>();
-        for (PendingChange change : queue.getPendingChanges()) {
+        for (PendingChange change : queue.getBuiltChanges()) {
             if (earlierChanges.size() >= changeLimit) {
                 break;
             }

@@ -5,7 +5,6 @@ import io.mergeq.core.model.CancelReason;
 import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.Internal;
 import io.mergeq.core.model.SequenceSet;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,17 +20,34 @@ import java.util.function.Consumer;
  * index saves a landing from reading the builds of all its dependents. It is derived state, which snapshots omit.
  *
  * <p>A path omits few dependencies, and each of them lists its head. A probe omits nearly all, so its head is listed by
- * target instead, until a landing has contradicted the probe on that target.
+ * target instead, until a landing has contradicted the probe on that target. A head whose paths omit very many, as after the
+ * return of a backlog, is a candidate at every landing, so that memory stays linear.
  */
 @Internal
 public final class OmissionIndex {
+    private static final int MAX_INDEXED_OMISSIONS = 256;
+
+    private final DependencyGraph graph;
     private final Map<String, Set<PendingChange>> probedHeadsByTarget = new HashMap<>();
     private final Set<PendingChange> probedHeads = new LinkedHashSet<>();
+    private final Set<PendingChange> unindexedHeads = new LinkedHashSet<>();
+    private long maxIncludedSequence = -1;
+
+    OmissionIndex(DependencyGraph graph) {
+        this.graph = graph;
+    }
+
+    /** Returns false only if no build of a single change includes {@code change}, as after its release. */
+    public boolean mayBeIncluded(PendingChange change) {
+        return change.getSequence() <= maxIncludedSequence;
+    }
 
     public void addBuild(Build build) {
         PendingChange head = build.getHead();
+        maxIncludedSequence =
+                Math.max(maxIncludedSequence, build.getIncludedSequences().findLastSequence());
         if (build.getKind() != BuildKind.PROBE) {
-            addOmissions(head, build.getOmittedDependencies());
+            addOmissions(head, build.getOmittedSequences());
         } else if (head.hasDependencies()) {
             probedHeads.add(head);
             for (String target : head.getSpec().targets()) {
@@ -43,15 +59,14 @@ public final class OmissionIndex {
     }
 
     /** Records that a build of {@code head} omits {@code dependencies}. */
-    public void addOmissions(PendingChange head, List<PendingChange> dependencies) {
-        List<PendingChange> unindexed = new ArrayList<>();
-        for (PendingChange dependency : dependencies) {
-            if (!head.indexedOmissions.contains(dependency.getSequence())) {
-                unindexed.add(dependency);
-                dependency.omittingDependents.add(head);
-            }
-        }
-        if (!unindexed.isEmpty()) {
+    public void addOmissions(PendingChange head, SequenceSet dependencies) {
+        if (dependencies.size() > MAX_INDEXED_OMISSIONS) {
+            unindexedHeads.add(head);
+        } else if (dependencies.size() > 0 && !unindexedHeads.contains(head)) {
+            graph.countSteps(dependencies.size());
+            List<PendingChange> unindexed =
+                    graph.listChangesAhead(head, dependencies.difference(head.indexedOmissions));
+            unindexed.forEach(dependency -> dependency.omittingDependents.add(head));
             head.indexedOmissions = head.indexedOmissions.union(PendingChange.collectSequences(unindexed));
         }
     }
@@ -60,6 +75,7 @@ public final class OmissionIndex {
     void removeChange(PendingChange change) {
         change.omittingDependents.clear();
         change.indexedOmissions = SequenceSet.EMPTY;
+        unindexedHeads.remove(change);
         removeProbedHead(change);
     }
 
@@ -83,11 +99,11 @@ public final class OmissionIndex {
 
     /** Returns whether a path of {@code head} omits {@code dependency}, or a probe is still valid on a target that they share. */
     private static boolean isAffectedByLanding(PendingChange head, PendingChange dependency) {
-        List<String> sharedTargets = head.getSpec().getSharedTargets(dependency.getSpec());
         return head.getBuilds().stream()
                 .filter(build -> build.getRecord().cancelReason() != CancelReason.INVALIDATED)
                 .anyMatch(build -> build.getKind() == BuildKind.PROBE
-                        ? !sharedTargets.stream().allMatch(build.getRecord()::isContradictedOn)
+                        ? !head.getSpec().getSharedTargets(dependency.getSpec()).stream()
+                                .allMatch(build.getRecord()::isContradictedOn)
                         : !build.includesDependency(dependency));
     }
 
@@ -96,6 +112,7 @@ public final class OmissionIndex {
         change.omittingDependents.stream()
                 .filter(head -> !head.resolved && head.getRank() > change.getRank())
                 .forEach(result::add);
+        unindexedHeads.stream().filter(head -> head.dependsOn(change)).forEach(result::add);
         if (change.getSpec().affectsAllTargets()) {
             probedHeads.stream()
                     .filter(head -> head.getRank() > change.getRank())

@@ -130,7 +130,7 @@ public final class PendingChange {
     @Internal
     public Long moveBarrier;
 
-    /** Marks the change while {@link Conflicts} merges queues. */
+    /** Marks the change during a {@link ConflictSearch}. */
     boolean visited;
 
     /** Whether the change is outside the graph: final or held. */
@@ -275,6 +275,16 @@ public final class PendingChange {
         return fundedBuildCount > 0;
     }
 
+    /** Returns whether one of {@link #getBuilds} is not invalidated. */
+    @Internal
+    public boolean hasValidBuild() {
+        Predicate<Build> isValid = build -> build.getRecord().cancelReason() != CancelReason.INVALIDATED;
+        return !runningBuilds.isEmpty()
+                || !conclusiveBuilds.isEmpty()
+                || cancellingBuilds.stream().anyMatch(isValid)
+                || inconclusiveBuilds.stream().anyMatch(isValid);
+    }
+
     public boolean isUrgent() {
         return urgent;
     }
@@ -323,10 +333,7 @@ public final class PendingChange {
 
     /** Returns whether {@code other} is an unresolved dependency. */
     public boolean dependsOn(PendingChange other) {
-        return !resolved
-                && !other.resolved
-                && other.getRank() < getRank()
-                && !spec.getSharedTargets(other.spec).isEmpty();
+        return !resolved && !other.resolved && other.getRank() < getRank() && spec.sharesTarget(other.spec);
     }
 
     /** Tests the unresolved dependencies up to the first mismatch. One may be tested once for each shared target. */
@@ -334,7 +341,7 @@ public final class PendingChange {
         return conflicts.allDependenciesMatch(predicate);
     }
 
-    /** Counts the unresolved dependencies, in time linear in all but the longest of {@link #getConflictQueues}. */
+    /** Counts the unresolved dependencies, without reading a queue of {@link #getConflictQueues} that is longer than all others together. */
     public int countDependencies() {
         return conflicts.countDependencies();
     }

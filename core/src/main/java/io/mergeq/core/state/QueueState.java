@@ -169,6 +169,21 @@ public final class QueueState implements QueueView {
         return groups;
     }
 
+    @Override
+    public List<PendingChange> getBuiltChanges() {
+        return graph.getBuiltChanges();
+    }
+
+    @Override
+    public List<PendingChange> listDisplacedChanges() {
+        return graph.displacements.listDisplacedChangesInGraph();
+    }
+
+    @Override
+    public long getGraphStepCount() {
+        return graph.getStepCount();
+    }
+
     /** Returns the stack parent of {@code change} while that is pending or held. */
     public @Nullable PendingChange findUndecidedParent(PendingChange change) {
         ChangeId parent = change.getSpec().parent();

@@ -74,6 +74,15 @@ public interface QueueView extends SequenceIndex {
 
     GroupLedger getGroups();
 
+    /** Returns those of {@link #getPendingChanges} that have had a build, in queue order. */
+    List<PendingChange> getBuiltChanges();
+
+    /** Returns those of {@link #getPendingChanges} that have a displacement, in their original order. */
+    List<PendingChange> listDisplacedChanges();
+
+    /** Returns the number of changes and targets that searches in the graph have read. It differs between replicas, so no result depends on it. */
+    long getGraphStepCount();
+
     /** Returns false while {@link #getSettings} is {@link QueueSettings#INITIAL} because nothing has set it. */
     boolean hasStoredSettings();
 

@@ -15,8 +15,9 @@ public final class RequeuedChanges {
 
     /** Returns the requeued changes in queue order. */
     public static List<PendingChange> listChanges(QueueView queue) {
-        return queue.getPendingChanges().stream()
+        return queue.listDisplacedChanges().stream()
                 .filter(change -> change.getPosition().displacement() == Displacement.REMOTE)
+                .sorted(PendingChange.QUEUE_ORDER)
                 .toList();
     }
 

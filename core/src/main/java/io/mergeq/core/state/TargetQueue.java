@@ -3,12 +3,21 @@ package io.mergeq.core.state;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
 
 /** The pending changes that list one target, in queue order. It is a live view that only the state machine mutates. */
 public final class TargetQueue extends AbstractList<PendingChange> implements RandomAccess {
     private final String target;
-    private final List<PendingChange> changes = new ArrayList<>(1);
+
+    /** The elements are those from {@link #start} on, so that removing the first one copies nothing. */
+    private final List<@Nullable PendingChange> changes = new ArrayList<>(1);
+
+    private int start;
+
+    /** Marks the queue during a {@link ConflictSearch}. */
+    boolean isSearched;
 
     TargetQueue(String target) {
         this.target = target;
@@ -21,12 +30,12 @@ public final class TargetQueue extends AbstractList<PendingChange> implements Ra
 
     @Override
     public PendingChange get(int index) {
-        return changes.get(index);
+        return Objects.requireNonNull(changes.get(start + Objects.checkIndex(index, size())));
     }
 
     @Override
     public int size() {
-        return changes.size();
+        return changes.size() - start;
     }
 
     /** Returns the number of elements that precede {@code change}, which need not be an element. */
@@ -35,49 +44,56 @@ public final class TargetQueue extends AbstractList<PendingChange> implements Ra
     }
 
     boolean hasChangeAhead(PendingChange change) {
-        return !changes.isEmpty() && changes.get(0).getRank() < change.getRank();
+        return size() > 0 && get(0).getRank() < change.getRank();
     }
 
     List<PendingChange> getChangesAhead(PendingChange change) {
-        return changes.subList(0, countAhead(change));
+        return subList(0, countAhead(change));
     }
 
     public List<PendingChange> getChangesBehind(PendingChange change) {
-        return changes.subList(countRanksBelow(change.getRank() + 1), changes.size());
+        return subList(countRanksBelow(change.getRank() + 1), size());
     }
 
     /** Returns the elements whose rank is greater than {@code lowerRank} and less than {@code upperRank}. */
     List<PendingChange> getChangesBetween(long lowerRank, long upperRank) {
-        int start = countRanksBelow(lowerRank + 1);
-        return changes.subList(start, Math.max(start, countRanksBelow(upperRank)));
-    }
-
-    List<PendingChange> listBuiltChangesBehind(PendingChange change) {
-        List<PendingChange> builtChanges = new ArrayList<>();
-        for (int index = countRanksBelow(change.getRank() + 1); index < changes.size(); index++) {
-            if (changes.get(index).fundedBuildCount > 0) {
-                builtChanges.add(changes.get(index));
-            }
-        }
-        return builtChanges;
+        int first = countRanksBelow(lowerRank + 1);
+        return subList(first, Math.max(first, countRanksBelow(upperRank)));
     }
 
     void insertChange(PendingChange change) {
         modCount++;
-        changes.add(countAhead(change), change);
+        changes.add(start + countAhead(change), change);
     }
 
     void removeChange(PendingChange change) {
         modCount++;
-        changes.remove(countAhead(change));
+        int index = countAhead(change);
+        if (index > 0) {
+            changes.remove(start + index);
+        } else {
+            changes.set(start++, null);
+        }
+        if (start > size()) {
+            changes.subList(0, start).clear();
+            start = 0;
+        }
     }
 
+    /** Most searches end at or next to an end of the queue, which a change with thousands of targets repeats for each. */
     private int countRanksBelow(long rank) {
         int low = 0;
-        int high = changes.size();
+        int high = size() - 1;
+        if (high < 0 || get(high).getRank() < rank) {
+            return size();
+        } else if (high == 0 || get(high - 1).getRank() < rank) {
+            return high;
+        } else if (get(1).getRank() >= rank) {
+            return get(0).getRank() < rank ? 1 : 0;
+        }
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (changes.get(middle).getRank() < rank) {
+            if (get(middle).getRank() < rank) {
                 low = middle + 1;
             } else {
                 high = middle;

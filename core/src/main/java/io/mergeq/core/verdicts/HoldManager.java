@@ -6,10 +6,12 @@ import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeSpec;
+import io.mergeq.core.model.Fault;
 import io.mergeq.core.model.FinalState;
 import io.mergeq.core.model.HoldHistory;
 import io.mergeq.core.model.HoldReason;
 import io.mergeq.core.model.Internal;
+import io.mergeq.core.model.MainlineBreakage;
 import io.mergeq.core.model.Submission;
 import io.mergeq.core.model.Verdict;
 import io.mergeq.core.state.AttributionState;
@@ -40,6 +42,17 @@ public final class HoldManager {
     private final FailureRules failureRules;
     private final QueueOrder order;
     private final Consumer<PendingChange> evaluationScheduler;
+
+    /** What {@link #isDueSuspect} reads, apart from the containers of a held change. */
+    private record SuspectInputs(
+            long reorderingCount,
+            long holdCount,
+            @Nullable MainlineBreakage breakage,
+            @Nullable Fault fault,
+            boolean isFullBuildTimeout) {}
+
+    /** The latest inputs under which no suspect was due. */
+    private @Nullable SuspectInputs evaluatedInputs;
 
     HoldManager(
             QueueState state,
@@ -139,11 +152,24 @@ public final class HoldManager {
 
     /** Releases the suspects that are urgent or have no former dependency left, each with its stack descendants. */
     void releaseSuspects() {
+        SuspectInputs inputs = new SuspectInputs(
+                state.graph.getReorderingCount(),
+                heldChanges.getModificationCount(),
+                state.attribution.breakage,
+                state.attribution.mainlineFault,
+                state.attribution.isFullBuildTimeout);
+        if (inputs.equals(evaluatedInputs)
+                && heldChanges.streamContainedChanges().findAny().isEmpty()) {
+            return;
+        }
         List<PendingChange> suspects = Stream.concat(
                         heldChanges.streamChanges(HoldReason.SUSPECTED),
                         heldChanges.streamChanges(HoldReason.PREREQUISITE_HELD))
                 .toList();
-        if (suspects.stream().anyMatch(this::isDueSuspect)) {
+        state.graph.countSteps(suspects.size());
+        if (suspects.stream().noneMatch(this::isDueSuspect)) {
+            evaluatedInputs = inputs;
+        } else {
             boolean releasesAnyChild = state.getRules().orderRules().returnsDisplacedChanges();
             releaseWhile(
                     suspects,
@@ -207,6 +233,7 @@ public final class HoldManager {
         }
         state.graph.displacements.removeChange(change);
         change.widenTargets();
+        heldChanges.recordModification();
         state.graph.displacements.addChange(change);
         Submission old = state.removePendingSubmission(change.getId());
         state.addPendingSubmission(

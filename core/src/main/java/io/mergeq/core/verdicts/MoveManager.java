@@ -5,25 +5,16 @@ import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.model.Internal;
 import io.mergeq.core.model.QueuePosition;
-import io.mergeq.core.model.SequenceSet;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueState;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the urgent changes and their stack ancestors as far ahead as the {@link MoveLimit} allows. During a pause the
  * other changes cannot land anyway, so no limit applies.
- *
- * <p>A move reverses the edges with the conflicting changes that it passes. A build that includes a change which now follows
- * its head is refuted, and a build that lacks a new dependency assumes that this dependency does not land. A build that
- * includes both ends of a reversed edge is refuted too, because the order of two merges can change their result.
  */
 @Internal
 public final class MoveManager {
@@ -38,6 +29,7 @@ public final class MoveManager {
     public void setUrgent(PendingChange change, boolean urgent) {
         change.urgent = urgent;
         state.graph.orderStale = true;
+        state.mainline.heldChanges.recordModification();
     }
 
     /**
@@ -64,10 +56,10 @@ public final class MoveManager {
             }
         }
         // In these orders, no change passes a stack ancestor or descendant.
-        Set<PendingChange> affectedChanges = new LinkedHashSet<>();
+        MoveBatch batch = beginMoves();
         for (PendingChange change : current.descendingSet()) {
             if (!expected.contains(change)) {
-                moveChange(change, change.getPosition(), null, affectedChanges);
+                batch.moveChange(change, change.getPosition(), null);
             }
         }
         long queueBarrier =
@@ -76,28 +68,17 @@ public final class MoveManager {
             QueuePosition position = change.getPosition();
             long barrier = Math.min(queueBarrier, position.index());
             if (PendingChange.computeRank(position.index(), barrier) < change.getRank()
-                    && moveChange(change, position, barrier, affectedChanges)) {
+                    && batch.moveChange(change, position, barrier)) {
                 state.controls = state.controls.withMoveLimit(state.getRules()
                         .orderRules()
                         .recordMove(state.controls.moveLimit(), state.getTimeMs(), state.nextSequence));
             }
         }
-        return affectedChanges;
+        return batch.completeMoves();
     }
 
-    /**
-     * Moves {@code change} to {@code position}, and returns the changes whose verdict may have become due. The change keeps its priority
-     * unless it moves back. No {@link MoveLimit} applies.
-     */
-    Set<PendingChange> moveChange(PendingChange change, QueuePosition position) {
-        Long barrier = change.moveBarrier == null
-                        || position.index() > change.getPosition().index()
-                ? null
-                : Long.valueOf(Math.min(change.moveBarrier, position.index()));
-        state.graph.orderStale |= change.isPrioritized();
-        Set<PendingChange> affectedChanges = new LinkedHashSet<>();
-        moveChange(change, position, barrier, affectedChanges);
-        return affectedChanges;
+    MoveBatch beginMoves() {
+        return new MoveBatch(state, builds);
     }
 
     /** Must precede the removal of {@code change}, which has become final, from the graph. */
@@ -119,56 +100,6 @@ public final class MoveManager {
                         new Control.SetChangeUrgent(change.getId(), false, Control.SetChangeUrgent.SYSTEM_ACTOR)));
             }
             worklist.addAll(change.pendingChildren);
-        }
-    }
-
-    /** Returns whether {@code change} has passed a conflicting change. */
-    private boolean moveChange(
-            PendingChange change, QueuePosition position, @Nullable Long barrier, Set<PendingChange> affectedChanges) {
-        long rank = PendingChange.computeRank(position.index(), barrier);
-        boolean movesAhead = rank < change.getRank();
-        List<PendingChange> passedChanges = change.conflicts.listChangesUpTo(rank);
-        PendingChange successor = state.graph.moveChange(change, position, barrier);
-        state.events.add(new QueueEvent.ChangeMoved(change.getId(), successor == null ? null : successor.getId()));
-        if (movesAhead) {
-            reverseEdges(List.of(change), passedChanges);
-        } else {
-            reverseEdges(passedChanges, List.of(change));
-        }
-        affectedChanges.add(change);
-        affectedChanges.addAll(passedChanges);
-        List<PendingChange> reorderedChanges = new ArrayList<>(passedChanges);
-        reorderedChanges.add(change);
-        // A change that has moved between two changes of a group's tree could wait for the group, and the group for it.
-        builds.getGroups().refutePathsWith(reorderedChanges);
-        if (state.getRules().orderRules().refutesReorderedBuilds() && !passedChanges.isEmpty()) {
-            refuteReorderedBuilds(change, passedChanges, affectedChanges);
-        }
-        return !passedChanges.isEmpty();
-    }
-
-    /** Refutes the builds that have {@code change} and one of {@code passedChanges} in their former order. */
-    private void refuteReorderedBuilds(
-            PendingChange change, List<PendingChange> passedChanges, Set<PendingChange> affectedChanges) {
-        for (PendingChange head : change.conflicts.listBuiltDependents()) {
-            builds.refuteBuilds(
-                    head, change, false, build -> passedChanges.stream().anyMatch(build::includesDependency));
-            affectedChanges.add(head);
-        }
-    }
-
-    /** Updates the builds after each of {@code dependencies} has come ahead of each of {@code dependents}. */
-    private void reverseEdges(List<PendingChange> dependencies, List<PendingChange> dependents) {
-        SequenceSet sequences = PendingChange.collectSequences(dependencies);
-        List<PendingChange> builtDependencies = dependencies.stream()
-                .filter(dependency -> dependency.fundedBuildCount > 0)
-                .toList();
-        for (PendingChange dependent : dependents) {
-            builtDependencies.forEach(dependency -> builds.refuteBuilds(dependency, dependent, false));
-            if (dependent.fundedBuildCount > 0) {
-                dependent.getBuilds().forEach(build -> build.addDependencies(sequences));
-                state.graph.omissions.addOmissions(dependent, dependencies);
-            }
         }
     }
 }

@@ -119,7 +119,9 @@ public final class QueueOrder {
                 continue;
             }
             if (members.equals(List.of(change.getId()))) {
-                moves.moveChange(change, createOriginalPosition(change)).forEach(evaluationScheduler);
+                MoveBatch batch = moves.beginMoves();
+                batch.moveChange(change, createOriginalPosition(change));
+                batch.completeMoves().forEach(evaluationScheduler);
             } else {
                 setPosition(change, change.getPosition().withDisplacement(Displacement.HOLD));
             }
@@ -135,12 +137,12 @@ public final class QueueOrder {
         // In this order, no change passes a stack descendant.
         stack.sort(PendingChange.QUEUE_ORDER.reversed());
         long index = state.allocateSequences(stack.size()) + stack.size();
-        Set<PendingChange> affectedChanges = new LinkedHashSet<>();
+        MoveBatch batch = moves.beginMoves();
         for (PendingChange change : stack) {
             QueuePosition position = change.getPosition().withIndex(--index).withDisplacement(Displacement.REMOTE);
-            affectedChanges.addAll(moves.moveChange(change, position));
+            batch.moveChange(change, position);
         }
-        affectedChanges.forEach(evaluationScheduler);
+        batch.completeMoves().forEach(evaluationScheduler);
     }
 
     /** Records that {@code change}, which has left the graph, is held. A stack child is displaced like its parent. */
@@ -210,15 +212,17 @@ public final class QueueOrder {
     /** Moves the changes whose displacement has ended, and returns the changes whose verdict may have become due. */
     Set<PendingChange> endDueDisplacements() {
         Set<PendingChange> affectedChanges = new LinkedHashSet<>();
+        MoveBatch batch = moves.beginMoves();
         for (PendingChange change : displacements.listDisplacedChangesInGraph()) {
             if (hasLostIndex(change)) {
                 affectedChanges.addAll(listUnblockedChanges(change));
                 replacePosition(
                         change, QueuePosition.createAt(change.getPosition().index()));
             } else if (isReturnDue(change)) {
-                affectedChanges.addAll(moves.moveChange(change, createOriginalPosition(change)));
+                batch.moveChange(change, createOriginalPosition(change));
             }
         }
+        affectedChanges.addAll(batch.completeMoves());
         return affectedChanges;
     }
 
