@@ -71,7 +71,8 @@ final class LeaderTerm {
         this.commands = new CommandBatcher(loop, replica::getRulesVersion, this::proposeEntry);
         this.rulesUpgrader = new RulesUpgrader(loop, replica::getRulesVersion, peers, commands);
         this.planner = replica.getPlanner();
-        this.admission = new SubmissionAdmission(loop, replica.getStore(), settings.pendingLimits());
+        this.admission =
+                new SubmissionAdmission(loop, replica.getStore(), settings.pendingLimits(), commands::getLatestResult);
         this.timer = new QueueTimer(loop, replica, commands);
         this.leases = new LeaseManager(
                 loop,

@@ -29,11 +29,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Enforces the {@link PendingLimits} in one term. Every submission passes through the leader, which also counts those that are
  * not applied yet. The new changes of one call for one queue are admitted or refused together, so a refused request has no effect.
  * The limit on the count applies to each queue, and all queues share the bytes.
+ *
+ * <p>A command in flight may be a verdict that makes room, so a refusal is final only once the earlier commands are applied.
  */
 final class SubmissionAdmission {
     private static final long BUILD_SCAN_INTERVAL_MS = 5_000;
@@ -41,11 +45,15 @@ final class SubmissionAdmission {
     /** One of several queues may use this share of the bytes that the others leave, so it never leaves them none. */
     private static final double MAX_BYTE_SHARE = 0.75;
 
+    /** Bounds how often a submission waits for others that keep taking the room which it needs. */
+    private static final int MAX_RETRY_COUNT = 8;
+
     private record Reservation(QueueName queue, long byteCount) {}
 
     private final EventLoop loop;
     private final QueueStore store;
     private final PendingLimits limits;
+    private final Supplier<CompletableFuture<?>> latestProposal;
     private final Map<ChangeId, Reservation> reservationsById = new HashMap<>();
 
     /** The reserved ids that have not been looked up in the history. */
@@ -56,7 +64,10 @@ final class SubmissionAdmission {
     private final Map<QueueName, Long> buildBytesByQueue = new HashMap<>();
     private long nextBuildScanMs = Long.MIN_VALUE;
 
-    SubmissionAdmission(EventLoop loop, QueueStore store, PendingLimits limits) {
+    /** @param latestProposal returns the result of the leader's latest command, from any source */
+    SubmissionAdmission(
+            EventLoop loop, QueueStore store, PendingLimits limits, Supplier<CompletableFuture<?>> latestProposal) {
+        this.latestProposal = latestProposal;
         this.loop = loop;
         this.store = store;
         this.limits = limits;
@@ -66,6 +77,13 @@ final class SubmissionAdmission {
     CompletableFuture<List<Optional<Rejection>>> executeCommands(
             List<EncodedCommand> batch,
             Function<List<EncodedCommand>, CompletableFuture<List<Optional<Rejection>>>> executor) {
+        return executeCommands(batch, executor, 0);
+    }
+
+    private CompletableFuture<List<Optional<Rejection>>> executeCommands(
+            List<EncodedCommand> batch,
+            Function<List<EncodedCommand>, CompletableFuture<List<Optional<Rejection>>>> executor,
+            int retryCount) {
         List<ChangeId> reservedIds = new ArrayList<>();
         Table<QueueName, ChangeId, Rejection> refusals = HashBasedTable.create();
         Multimaps.index(batch, command -> command.getCommand().getAddressedQueue())
@@ -82,7 +100,7 @@ final class SubmissionAdmission {
                     }
                 });
         CompletableFuture<List<Optional<Rejection>>> results =
-                refusals.isEmpty() ? executor.apply(batch) : executeAdmitted(batch, refusals, executor);
+                refusals.isEmpty() ? executor.apply(batch) : executeAdmitted(batch, refusals, executor, retryCount);
         if (!reservedIds.isEmpty()) {
             Runnable releaser = () -> reservedIds.forEach(this::releaseReservation);
             loop.handleCompletion(results, unused -> releaser.run(), error -> releaser.run());
@@ -96,26 +114,38 @@ final class SubmissionAdmission {
         }
     }
 
-    private static CompletableFuture<List<Optional<Rejection>>> executeAdmitted(
+    private CompletableFuture<List<Optional<Rejection>>> executeAdmitted(
             List<EncodedCommand> batch,
             Table<QueueName, ChangeId, Rejection> refusals,
-            Function<List<EncodedCommand>, CompletableFuture<List<Optional<Rejection>>>> executor) {
+            Function<List<EncodedCommand>, CompletableFuture<List<Optional<Rejection>>>> executor,
+            int retryCount) {
         Function<EncodedCommand, Optional<Rejection>> refusalFinder = command -> findSubmission(command)
                 .map(submission -> refusals.get(
                         command.getCommand().getAddressedQueue(),
                         submission.spec().id()));
-        List<EncodedCommand> admitted = batch.stream()
-                .filter(command -> refusalFinder.apply(command).isEmpty())
-                .toList();
-        return (admitted.isEmpty()
-                        ? CompletableFuture.completedFuture(List.<Optional<Rejection>>of())
-                        : executor.apply(admitted))
-                .thenApply(results -> {
-                    Iterator<Optional<Rejection>> admittedResults = results.iterator();
-                    return batch.stream()
-                            .map(command -> refusalFinder.apply(command).or(admittedResults::next))
-                            .toList();
-                });
+        Predicate<EncodedCommand> isRefused =
+                command -> refusalFinder.apply(command).isPresent();
+        List<EncodedCommand> admitted =
+                batch.stream().filter(isRefused.negate()).toList();
+        List<EncodedCommand> refused = batch.stream().filter(isRefused).toList();
+        CompletableFuture<List<Optional<Rejection>>> admittedResults =
+                admitted.isEmpty() ? CompletableFuture.completedFuture(List.of()) : executor.apply(admitted);
+        CompletableFuture<?> proposal = latestProposal.get();
+        // Without reservations, the applied state alone is full, at an instant of this request.
+        boolean retries = !proposal.isDone()
+                && retryCount < MAX_RETRY_COUNT
+                && (retryCount == 0 || refusals.rowKeySet().stream().anyMatch(reservedCounts::contains));
+        CompletableFuture<List<Optional<Rejection>>> refusedResults = retries
+                ? proposal.thenComposeAsync(unused -> executeCommands(refused, executor, retryCount + 1), loop)
+                : CompletableFuture.completedFuture(
+                        refused.stream().map(refusalFinder).toList());
+        return admittedResults.thenCombine(refusedResults, (first, second) -> {
+            Iterator<Optional<Rejection>> firstResults = first.iterator();
+            Iterator<Optional<Rejection>> secondResults = second.iterator();
+            return batch.stream()
+                    .map(command -> isRefused.test(command) ? secondResults.next() : firstResults.next())
+                    .toList();
+        });
     }
 
     /** Reserves {@code bytesById} or returns the refusal. It may remove the changes that are final. */

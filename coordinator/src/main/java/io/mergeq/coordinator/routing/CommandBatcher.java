@@ -32,6 +32,7 @@ public final class CommandBatcher implements CommandExecutor {
     private final IntSupplier rulesVersion;
     private final Function<List<EncodedCommand>, CompletableFuture<List<Optional<Rejection>>>> batchExecutor;
     private final Batcher<Request> batcher;
+    private volatile CompletableFuture<?> latestResult = CompletableFuture.allOf();
 
     public CommandBatcher(
             EventLoop loop,
@@ -88,7 +89,13 @@ public final class CommandBatcher implements CommandExecutor {
         }
         Request request = new Request(commands, new CompletableFuture<>());
         batcher.addItem(request, byteCount);
+        latestResult = request.result();
         return request.result();
+    }
+
+    /** Returns a future that completes, in either way, with the latest request. A leader applies its batches in order. */
+    public CompletableFuture<?> getLatestResult() {
+        return latestResult;
     }
 
     private void executeBatch(List<Request> batch) {

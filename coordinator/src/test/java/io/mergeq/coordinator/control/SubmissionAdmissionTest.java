@@ -20,6 +20,7 @@ class SubmissionAdmissionTest {
     private static final QueueName TOOLS = new QueueName("tools");
     private final VirtualCluster cluster = new VirtualCluster(1);
     private final QueueStore store = cluster.stores.get("a");
+    private CompletableFuture<List<Optional<Rejection>>> latestProposal = CompletableFuture.completedFuture(List.of());
 
     @Test
     void countsSubmissionsThatAreNotAppliedYet() {
@@ -34,6 +35,23 @@ class SubmissionAdmissionTest {
         assertThat(second).isCompletedWithValue(List.of(false, true, true));
         assertThat(third).isCompletedWithValue(List.of(false));
         assertThat(cluster.getPendingCount()).isEqualTo(3);
+    }
+
+    @Test
+    void refusalWaitsForAVerdictThatIsBeingCommitted() {
+        SubmissionAdmission admission = createAdmission(2, Long.MAX_VALUE);
+        cluster.submitChange("first", "x", 1_000);
+
+        var unused = executeCommands(admission, new Command.CancelChange(new ChangeId("first"), "author", true));
+        var second = executeCommands(admission, createSubmission("second"));
+        var third = executeCommands(admission, createSubmission("third"));
+        var fourth = executeCommands(admission, createSubmission("fourth"));
+        cluster.loop.advanceTime(100);
+
+        assertThat(second).isCompletedWithValue(List.of(false));
+        assertThat(List.of(third.getNow(null), fourth.getNow(null)))
+                .containsExactlyInAnyOrder(List.of(false), List.of(true));
+        assertThat(cluster.getPendingCount()).isEqualTo(2);
     }
 
     @Test
@@ -127,7 +145,8 @@ class SubmissionAdmissionTest {
 
     private SubmissionAdmission createAdmission(int maxCount, long maxBytes) {
         cluster.loop.advanceTime(1_000);
-        return new SubmissionAdmission(cluster.loop, store, new PendingLimits(maxCount, maxBytes));
+        return new SubmissionAdmission(
+                cluster.loop, store, new PendingLimits(maxCount, maxBytes), () -> latestProposal);
     }
 
     /** Returns for each command whether the queue was full. */
@@ -135,7 +154,8 @@ class SubmissionAdmissionTest {
         return admission
                 .executeCommands(
                         EncodedCommand.encodeCommands(List.of(commands)),
-                        cluster.controllers.get("a").getPeerService()::executeCommands)
+                        batch -> latestProposal =
+                                cluster.controllers.get("a").getPeerService().executeCommands(batch))
                 .thenApply(results -> results.stream()
                         .map(result -> result.map(Rejection::reason).equals(Optional.of(Rejection.Reason.QUEUE_FULL)))
                         .toList());
