@@ -37,6 +37,11 @@ record ApiRequest(String method, String target, @Nullable Object body, Duration 
         return new ApiRequest(method, target + separator + name + "=" + encodeComponent(text), body, serverWait);
     }
 
+    /** Gives the server {@code duration} more to compute its response. A repetition would only start that work again. */
+    ApiRequest withComputationTime(Duration duration) {
+        return new ApiRequest(method, target, body, duration);
+    }
+
     /** Makes this request a long poll, unless {@code wait} is zero. */
     ApiRequest withServerWait(Duration wait) {
         return wait.isZero()

@@ -56,6 +56,9 @@ import org.jspecify.annotations.Nullable;
 public final class QueueClient {
     public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
 
+    /** A report reads up to 10,000 final changes, however long its period is. */
+    private static final Duration REPORT_COMPUTATION_TIME = Duration.ofSeconds(20);
+
     private static final Duration NODE_STATUS_TIMEOUT = Duration.ofSeconds(2);
 
     private final HttpTransport http;
@@ -226,7 +229,7 @@ public final class QueueClient {
     /** Covers the changes that became final from {@code sinceMs} until {@code untilMs}, or the latest ones if both are null. */
     public QueueStatistics getStatistics(@Nullable Long sinceMs, @Nullable Long untilMs) {
         return transport.sendRequest(
-                addQueue(ApiRequest.createGet("/v1/statistics"))
+                createReportRequest("/v1/statistics")
                         .withParameter("since_ms", sinceMs)
                         .withParameter("until_ms", untilMs),
                 QueueStatistics.class);
@@ -243,11 +246,15 @@ public final class QueueClient {
     }
 
     public TestStatistics getTestStatistics() {
-        return transport.sendRequest(addQueue(ApiRequest.createGet("/v1/tests")), TestStatistics.class);
+        return transport.sendRequest(createReportRequest("/v1/tests"), TestStatistics.class);
     }
 
     public ShadowReport getShadowReport() {
-        return transport.sendRequest(addQueue(ApiRequest.createGet("/v1/shadow-report")), ShadowReport.class);
+        return transport.sendRequest(createReportRequest("/v1/shadow-report"), ShadowReport.class);
+    }
+
+    private ApiRequest createReportRequest(String path) {
+        return addQueue(ApiRequest.createGet(path)).withComputationTime(REPORT_COMPUTATION_TIME);
     }
 
     public QueueSummary getQueueSummary() {

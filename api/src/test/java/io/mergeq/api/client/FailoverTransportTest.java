@@ -179,6 +179,15 @@ class FailoverTransportTest {
     }
 
     @Test
+    void waitsForAReportThatReadsTheHistoryWithoutRepeatingIt() throws IOException {
+        URI url = startServer(index -> Reply.forError(ErrorCode.NOT_FOUND), Duration.ofMillis(1_200));
+        QueueClient client = new QueueClient(new ClientConfig(List.of(url), Token.generate(), Optional.empty()));
+
+        assertThatThrownBy(() -> client.getStatistics(0L, null)).hasMessage("NOT_FOUND");
+        assertThat(requestedPaths).containsExactly("/v1/statistics");
+    }
+
+    @Test
     void doesNotReadAnErrorBodyAsANodeStatus() throws IOException {
         URI url = startFailingServer(ErrorCode.UNAVAILABLE);
         QueueClient client = new QueueClient(new ClientConfig(List.of(url), Token.generate(), Optional.empty()));
