@@ -36,6 +36,16 @@ class LauncherIT {
         assertThat(result.standardError()).contains(config.toString());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"coordinator", "worker"})
+    void nodeKeepsItsCodeCacheWithoutTheOptimizingCompiler(String role) {
+        CommandResult result = CommandProcess.startMergeq(
+                        Map.of("MERGEQ_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -XX:+PrintFlagsFinal"), role, "--help")
+                .waitForResult();
+
+        assertThat(result.standardOutput()).containsPattern(" ReservedCodeCacheSize += " + (240 << 20));
+    }
+
     @Test
     void probesForShenandoahAgainOnlyAfterTheJvmChanges(@TempDir Path javaHome) throws IOException {
         Path java = Files.createDirectory(javaHome.resolve("bin")).resolve("java");

@@ -63,7 +63,8 @@ public final class NodeRunner {
             }
             LoggerFactory.getLogger(NodeRunner.class).error("Thread {} failed", thread.getName(), error);
         });
-        try (lock) {
+        try (lock;
+                HeapWatchdog unused = HeapWatchdog.start()) {
             if (logFile != null) {
                 LoggingConfigurator.redirectToFile(logFile);
             }
