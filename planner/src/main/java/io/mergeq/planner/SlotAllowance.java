@@ -7,10 +7,11 @@ import io.mergeq.core.state.SlotLedger;
  * The terms on which one queue may use the cluster's slots in a round. Its counts follow the ledger.
  *
  * @param share the fraction of the cluster's slots that the queue can expect. It scales the policy's heuristics, and is no limit
- * @param maxShare the fraction that it would get with a backlog: its fair share, or all that the changes of other queues leave
+ * @param maxShare the fraction that it would get with a backlog: its part, by weight, of what the queues without one leave
  * @param reservedSlotCount the free slots that earlier queues have taken in this round
  * @param maxBuildCount the most builds that the queue may fund in this round
- * @param priceFactor the factor on the price of a slot. It is 1 for the queue that uses the most slots for its weight
+ * @param priceFactor the factor on the price of a slot. It is below 1 for a queue that uses few slots for its weight, and above 1
+ *     for one that has a slot for each change while backlogs wait
  * @param competingValue the value of the best candidate of another queue to which this queue's running builds must yield
  * @param waitingValue the value of the best candidate of any queue that could take a free slot
  * @param otherCancellingCount the slots that the cancelling builds of other queues will soon free

@@ -12,9 +12,12 @@ import java.util.List;
  * One round of all queues that have had an event, are due, or can use a free slot.
  *
  * <p>All queues pay one price for a slot, which rises as the cluster's last slots fill, so scarce slots go to the most valuable builds. Two
- * rules make that fair. Under a high load, a queue pays less the fewer slots it uses for its weight, so it keeps its speculation beside another's backlog. And
- * queues take their turns in ascending order of that usage, so those that can pay any price end up with slots in proportion to their weights.
- * See journal/cluster-allocator.md.
+ * rules make that fair. Under a high load, a queue pays less the fewer slots it uses for its weight. And queues take their turns in ascending
+ * order of that usage, so those that can pay any price end up with slots in proportion to their weights.
+ *
+ * <p>While backlogs wait for slots, a queue that has a slot for each of its changes loses that discount and pays a higher price. It still gets
+ * the builds that its changes need first, but leaves the slots of its hedges and unlikely paths to the backlogs. See
+ * journal/cluster-allocator.md and journal/overloaded-queues.md.
  */
 final class ClusterRound {
     /** Added to a queue's usage in its price, so that its first slots are not free. */
@@ -22,6 +25,12 @@ final class ClusterRound {
 
     /** With fewer changes per slot, all queues pay the same price. With one more, the price is proportional to a queue's usage. */
     private static final double MIN_SCARCE_LOAD = 0.6;
+
+    /** Beside a backlog, a queue that has none pays up to this factor, which only a build that is likely to be needed is worth. */
+    private static final double MAX_BACKLOG_PRICE_FACTOR = 4;
+
+    /** That factor applies in full once the backlogs have this many changes per slot of the cluster. */
+    private static final double FULL_PRICE_BACKLOG = 0.25;
 
     private final Collection<QueueAccount> accounts;
     private final int slotCount;
@@ -31,6 +40,10 @@ final class ClusterRound {
     private double waitingValue;
     private int cancellingCount;
     private int changeCount;
+
+    /** The sum of {@link QueueAccount#backlogCount} over the queues that have a candidate without a slot. */
+    private double backlogCount;
+
     private int reservedSlotCount;
 
     ClusterRound(Collection<QueueAccount> accounts, int slotCount, long nowMs) {
@@ -41,6 +54,7 @@ final class ClusterRound {
             maxUsage = Math.max(maxUsage, account.getWeightedUsage(BASE_SLOT_COUNT));
             cancellingCount += account.demand.cancellingCount();
             changeCount += account.countChanges();
+            backlogCount += account.demand.value() > 0 ? account.backlogCount : 0;
             if (account.demand.value() > waitingValue
                     && account.queue.getLedger().getFreeSlotCount() > 0) {
                 waitingValue = account.demand.value();
@@ -124,7 +138,12 @@ final class ClusterRound {
     private double computePriceFactor(QueueAccount account) {
         double load = (double) changeCount / Math.max(1, slotCount);
         double scarcity = Math.max(0, Math.min(1, load - MIN_SCARCE_LOAD));
-        return Math.pow(account.getWeightedUsage(BASE_SLOT_COUNT) / maxUsage, scarcity);
+        double discount = Math.pow(account.getWeightedUsage(BASE_SLOT_COUNT) / maxUsage, scarcity);
+        if (account.backlogCount > 0) {
+            return discount;
+        }
+        double backlogWeight = Math.min(1, backlogCount / Math.max(1, slotCount) / FULL_PRICE_BACKLOG);
+        return discount * Math.pow(MAX_BACKLOG_PRICE_FACTOR / discount, backlogWeight);
     }
 
     /** Counts only the queues that would get the slot of a preempted build of {@code account}, and not have to return it. */

@@ -23,6 +23,9 @@ final class QueueAccount {
     double share = 1;
     double maxShare = 1;
 
+    /** The number of changes beyond the queue's share of the slots. */
+    double backlogCount;
+
     /** Whether the queue has had an event since its latest round, or that round had commands. */
     boolean isRoundRequested = true;
 
