@@ -148,10 +148,7 @@ public final class SubmoduleMirrors {
      */
     public static boolean hasRemoteCommit(
             String rootUrl, List<String> relativeUrls, String commit, Path scratchDirectory) throws IOException {
-        String url = rootUrl;
-        for (String relativeUrl : relativeUrls) {
-            url = resolveUrl(url, relativeUrl);
-        }
+        String url = resolveUrlChain(rootUrl, relativeUrls);
         deleteDirectory(scratchDirectory);
         try {
             Mirror.open(scratchDirectory, url)
@@ -170,6 +167,14 @@ public final class SubmoduleMirrors {
         }
     }
 
+    static String resolveUrlChain(String rootUrl, List<String> relativeUrls) throws IOException {
+        String url = rootUrl;
+        for (String relativeUrl : relativeUrls) {
+            url = resolveUrl(url, relativeUrl);
+        }
+        return url;
+    }
+
     public Path getDirectory() {
         return directory;
     }
@@ -181,7 +186,7 @@ public final class SubmoduleMirrors {
         deleteDirectory(directory);
     }
 
-    private static void deleteDirectory(Path path) throws IOException {
+    static void deleteDirectory(Path path) throws IOException {
         if (Files.exists(path)) {
             MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
         }

@@ -30,13 +30,15 @@ public record BuildSource(
      * @param readableRepositories the keys of this repository and of those that an operator has permitted. Unless it is empty, a
      *     submodule may name no other repository that has a queue, by whatever URL
      * @param primaryPath the path of the repository that the coordinators read, or empty
+     * @param primaryKey the key of that repository, with its host, or empty. A worker's remote with another key is a mirror
      */
     public record Access(
             String url,
             boolean sharesWorkers,
             List<String> forbiddenRepositories,
             List<String> readableRepositories,
-            String primaryPath) {
+            String primaryPath,
+            String primaryKey) {
         public static final Access NONE = new Access("", false, List.of());
 
         /** Stands for the URL of the cluster's own repository in a worker's configuration. */
@@ -47,16 +49,29 @@ public record BuildSource(
             readableRepositories = List.copyOf(readableRepositories);
         }
 
+        public Access(
+                String url,
+                boolean sharesWorkers,
+                List<String> forbiddenRepositories,
+                List<String> readableRepositories,
+                String primaryPath) {
+            this(url, sharesWorkers, forbiddenRepositories, readableRepositories, primaryPath, "");
+        }
+
         public Access(String url, boolean sharesWorkers, List<String> forbiddenRepositories) {
             this(url, sharesWorkers, forbiddenRepositories, List.of(), "");
         }
 
         public Access withKeys(List<String> forbidden, List<String> readable) {
-            return new Access(url, sharesWorkers, forbidden, readable, primaryPath);
+            return new Access(url, sharesWorkers, forbidden, readable, primaryPath, primaryKey);
         }
 
         public Access withPrimaryPath(String path) {
-            return new Access(url, sharesWorkers, forbiddenRepositories, readableRepositories, path);
+            return new Access(url, sharesWorkers, forbiddenRepositories, readableRepositories, path, primaryKey);
+        }
+
+        public Access withPrimaryKey(String key) {
+            return new Access(url, sharesWorkers, forbiddenRepositories, readableRepositories, primaryPath, key);
         }
 
         /** Omits {@code url}, which may hold a credential. */

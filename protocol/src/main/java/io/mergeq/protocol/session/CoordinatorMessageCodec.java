@@ -146,7 +146,8 @@ public final class CoordinatorMessageCodec {
                 .setSharesWorkers(source.access().sharesWorkers())
                 .addAllForbiddenRepositories(source.access().forbiddenRepositories())
                 .addAllReadableRepositories(source.access().readableRepositories())
-                .setPrimaryPath(source.access().primaryPath());
+                .setPrimaryPath(source.access().primaryPath())
+                .setPrimaryKey(source.access().primaryKey());
         Optional.ofNullable(source.command()).ifPresent(builder::setCommand);
         Optional.ofNullable(source.timeoutMs()).ifPresent(builder::setTimeoutMs);
         return builder.build();
@@ -164,7 +165,8 @@ public final class CoordinatorMessageCodec {
                         message.getSharesWorkers(),
                         message.getForbiddenRepositoriesList(),
                         message.getReadableRepositoriesList(),
-                        message.getPrimaryPath()));
+                        message.getPrimaryPath(),
+                        message.getPrimaryKey()));
     }
 
     private static List<SessionProto.BuildRequest.TreeChange> encodeChanges(List<BuildRequest.TreeChange> changes) {

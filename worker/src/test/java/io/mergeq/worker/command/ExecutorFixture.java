@@ -3,6 +3,7 @@ package io.mergeq.worker.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.mergeq.api.BuildTests;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.SandboxConfig;
@@ -18,6 +19,8 @@ import io.mergeq.loop.ThreadEventLoop;
 import io.mergeq.protocol.session.WorkerProblem;
 import io.mergeq.worker.BuildExecutor;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -73,7 +76,7 @@ final class ExecutorFixture implements AutoCloseable {
                 dataDirectory,
                 2,
                 sink,
-                repository -> (urls, commit) -> primary.findSubmoduleCommit(urls, commit),
+                repository -> Reflection.newProxy(PrimaryRepository.class, this::invokePrimary),
                 /* checksAccount= */ false,
                 fetchRetryTimeout,
                 diskProbe);
@@ -98,6 +101,14 @@ final class ExecutorFixture implements AutoCloseable {
                 fixture.setRemainingLease(build, lease);
                 Thread.sleep(100);
             }
+        }
+    }
+
+    private Object invokePrimary(Object proxy, Method method, Object[] arguments) throws Throwable {
+        try {
+            return method.invoke(primary, arguments);
+        } catch (InvocationTargetException e) {
+            throw Objects.requireNonNull(e.getCause());
         }
     }
 
