@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param quarantinedTests see {@link TestQuarantines#listTests}
  * @param quarantinedTargets see {@link TestQuarantines#getTargetsByTest}
  * @param reusedCommandDigest the {@link TestResults#commandDigest} of all passes of {@code reusedTargets}, or empty if they differ
- * @param forbidsJobRepair whether a failure of {@code job} counts even if the head replaces that job, and it fails without the head too
+ * @param forbidsJobRepair whether the build is lost, instead of using the head's version of {@code job}, if that job also fails without the head
  */
 public record BuildRequest(
         BuildId id,

@@ -221,7 +221,6 @@ final class BuildRunner {
                 commits,
                 command.get(),
                 tests.dropFailuresIf(() -> job != null
-                        && !request.forbidsJobRepair()
                         && JobRepair.findRepair(mirror.getGit(), commits, job).isPresent()));
         if (report.result() == BuildResult.PASSED) {
             boolean mayBeCached = workspace.mayHaveUsedCachedResults();
@@ -253,17 +252,16 @@ final class BuildRunner {
         if (repair.isEmpty()) {
             return Optional.empty();
         }
-        if (build.request.forbidsJobRepair()) {
-            build.log.writeNote("the change only edits the jobs, but job " + job.name()
-                    + " counts until a check of the mainline has failed it on another worker");
-            return Optional.empty();
-        }
         build.log.writeNote("the change only edits the jobs, so job " + job.name() + " runs again without it");
         for (int count = 0; count < REQUIRED_BASE_FAILURE_COUNT; count++) {
             BuildReport baseReport = runCommand(build, commits.withoutHead(), job.command(), TestListener.NONE);
             if (!isCommandFailure(baseReport)) {
                 return Optional.of(baseReport).filter(report -> report.result() != BuildResult.PASSED);
             }
+        }
+        if (build.request.forbidsJobRepair()) {
+            return Optional.of(createReport(BuildResult.LOST, "job " + job.name()
+                    + " fails on this worker without the change too; its repair waits until it has failed on another worker"));
         }
         build.log.writeNote(
                 "job " + job.name() + " fails without the change too, so the change's version of it decides");

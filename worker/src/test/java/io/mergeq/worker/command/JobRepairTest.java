@@ -76,7 +76,7 @@ class JobRepairTest {
             fixture.forbidJobRepair();
 
             assertThat(fixture.getLog(fixture.startJob(job, BuildKind.SPECULATIVE, mainline, change)))
-                    .contains("on another worker", "mergeq: failed");
+                    .contains("on another worker", "mergeq: lost");
         }
     }
 
