@@ -92,6 +92,10 @@ final class OutageScan {
         private int runningCountInPrefix;
         private int failureCount;
         private int failedCheckCount;
+
+        /** The targets that every failed check has named. */
+        private final Set<String> commonCheckTargets = new HashSet<>();
+
         private long totalDurationMs;
         private int passCount;
 
@@ -107,6 +111,9 @@ final class OutageScan {
             buildCount++;
             failureCount++;
             totalDurationMs += failure.finishedAtMs - failure.spec.fundedAtMs();
+            if (failure.isCheck()) {
+                retainCommonTargets(failure);
+            }
             if (failure.isCheck() && ++failedCheckCount <= MAX_SCORED_CHECKS) {
                 score += Math.log(OUTAGE_FAILURE_RATE / MIN_FAILURE_RATE);
             } else if (failure.isIndependent) {
@@ -147,7 +154,7 @@ final class OutageScan {
         }
 
         void finish() {
-            if (peakScore < THRESHOLD || (needsFailedCheck && failedCheckCount == 0)) {
+            if (peakScore < THRESHOLD || (needsFailedCheck && failedCheckCount == 0) || isBrokenTarget()) {
                 return;
             }
             boolean isOpen = trailingPassCount == 0;
@@ -164,6 +171,22 @@ final class OutageScan {
                     totalDurationMs / failureCount,
                     isOpen,
                     isTotal() && isPrefixFinished ? affectedBuild : BuildId.UNKNOWN));
+        }
+
+        private void retainCommonTargets(BuildWindow.Sample failedCheck) {
+            if (failedCheckCount == 0) {
+                commonCheckTargets.addAll(failedCheck.targets);
+            } else {
+                commonCheckTargets.retainAll(Set.copyOf(failedCheck.targets));
+            }
+        }
+
+        /**
+         * Returns whether one broken target explains the failed checks, while other builds pass. The checks then say nothing about the
+         * failures on other targets, which probes of several unverified changes have at any time.
+         */
+        private boolean isBrokenTarget() {
+            return failureKind == FailureKind.NAMED_TARGET && !commonCheckTargets.isEmpty() && !isTotal();
         }
 
         private boolean isTotal() {

@@ -83,6 +83,7 @@ final class BuildResults {
                     (cluster, failure) -> failure.build.getRecord().result() != BuildResult.FAILED
                             && failure.reportedTests.stream().allMatch(model.tests::isTolerated));
         }
+        faults.observePass(build);
         build.failedMembers.clear();
         build.members.forEach(member -> member.recordPass(build));
         model.sizeLimit.observePass(build);

@@ -17,6 +17,11 @@ final class FaultPeriods {
     private long firstOutageBuildId = Long.MAX_VALUE;
     private long lastOutageBuildId;
 
+    /** The latest build that was funded before the outage was declared. */
+    private long lastUndeclaredBuildId;
+
+    private long lastPassedBuildId;
+
     private @Nullable Outage outage;
     private @Nullable Fault fault;
     private TargetSet faultTargets = new TargetSet();
@@ -34,6 +39,7 @@ final class FaultPeriods {
         Fault currentFault = queue.getAttribution().getMainlineFault();
         lastOutageBuildId = currentOutage == null ? lastOutageBuildId : queue.getLastBuildId();
         lastFaultBuildId = currentFault == null ? lastFaultBuildId : queue.getLastBuildId();
+        lastUndeclaredBuildId = currentOutage != null && outage == null ? queue.getLastBuildId() : lastUndeclaredBuildId;
         boolean hasGrown =
                 (currentOutage != null && outage == null) || (currentFault != null && !currentFault.equals(fault));
         if (hasGrown) {
@@ -49,9 +55,18 @@ final class FaultPeriods {
         fault = currentFault;
     }
 
+    void observePass(ModeledBuild pass) {
+        lastPassedBuildId = Math.max(lastPassedBuildId, pass.id.value());
+    }
+
+    /**
+     * An outage explains a failure that names a target only while no build passes. If it spares some builds, the defects must still
+     * be found, or their builds would fail for good and so prolong the outage.
+     */
     boolean explainsFailure(ModeledBuild failure, List<String> failedTargets) {
         BuildId id = failure.id;
-        return (id.value() >= firstOutageBuildId && id.value() <= lastOutageBuildId)
+        boolean isOutageTotal = id.value() > lastPassedBuildId && lastPassedBuildId <= lastUndeclaredBuildId;
+        return (id.value() >= firstOutageBuildId && id.value() <= lastOutageBuildId && (failedTargets.isEmpty() || isOutageTotal))
                 || (id.value() <= lastFaultBuildId
                         && faultTargets.intersects(
                                 failedTargets.isEmpty() ? failure.build.getTargets() : failedTargets));

@@ -95,6 +95,29 @@ class OutageRecognitionTest {
         assertThat(farm.listEvents(LogEvent.FailuresDiscarded.class)).isEmpty();
     }
 
+    /** The checks fail only for the broken target, so they say nothing about the defects on the other targets. */
+    @Test
+    void brokenTargetAmongManyDefectsIsNoOutage() {
+        submitForMinutes(12);
+        farm.setModel(run -> run.targets().stream()
+                .filter(target -> target.equals("broken")
+                        || (target.startsWith("defective") && run.tree().contains(target)))
+                .findFirst()
+                .map(VirtualFarm::createFailure)
+                .orElse(PASS));
+        for (int index = 0; index < 60; index++) {
+            farm.submitChange("defective" + index, "defective" + index);
+            farm.submitChange("valid" + index, index % 10 == 0 ? "broken" : "valid" + index);
+            farm.runSeconds(40);
+        }
+        farm.runMinutes(30);
+
+        assertThat(farm.queue.getAttribution().hasMainlineFaultOn(List.of("broken")))
+                .isTrue();
+        assertThat(farm.listEvents(LogEvent.OutageBegan.class)).isEmpty();
+        assertThat(farm.listChanges(FinalState.FAILED)).hasSize(60).allMatch(id -> id.startsWith("defective"));
+    }
+
     @Test
     void manyDefectsAreNoOutageWhereBuildsNeverNameATarget() {
         farm.setModel(run -> run.tree().stream().anyMatch(id -> id.startsWith("defective"))
