@@ -17,12 +17,7 @@ final class CauseRates {
     /** The counts lose this share with each change that enters the model. */
     private static final double DECAY = 2e-4;
 
-    private record ExpectedFlakes(long countedAtMs, double count) {}
-
     private final GroupingParameters parameters;
-
-    /** A flake is counted when its failure is retired, so the passes of the same time wait as long. */
-    private final Deque<ExpectedFlakes> recentPasses = new ArrayDeque<>();
 
     // By the number of a change's partners: the inferred conflicts, and those that the prior expects in the tested
     // pairs.
@@ -30,6 +25,10 @@ final class CauseRates {
     private final double[] expectedConflictCounts = new double[DENSITY_CLASS_COUNT];
 
     private double flakeCount;
+
+    /** The expected number of flakes among the failures that are not retired. In a stalled queue, those are all failures. */
+    private double openFlakeCount;
+
     private double expectedFlakeCount;
     private double prerequisiteCount;
     private double changeCount;
@@ -50,7 +49,7 @@ final class CauseRates {
     }
 
     double computeFlakeHazard(ModeledChange change) {
-        double scale = (flakeCount + FLAKE_PRIOR_WEIGHT) / (expectedFlakeCount + FLAKE_PRIOR_WEIGHT);
+        double scale = (flakeCount + openFlakeCount + FLAKE_PRIOR_WEIGHT) / (expectedFlakeCount + FLAKE_PRIOR_WEIGHT);
         return Math.max(MIN_FLAKE_SCALE, Math.min(MAX_FLAKE_SCALE, scale)) * computeBaseFlakeHazard(change);
     }
 
@@ -74,7 +73,7 @@ final class CauseRates {
                 / (changeCount + PREREQUISITE_PRIOR_WEIGHT);
     }
 
-    void addPass(ModeledBuild pass, long countedAtMs) {
+    void addPass(ModeledBuild pass) {
         double hazard = 0;
         for (ModeledChange member : pass.members) {
             hazard += computeBaseFlakeHazard(member);
@@ -82,13 +81,11 @@ final class CauseRates {
                 target.expectedFlakeCount += member.flakeHazard / member.targets.length;
             }
         }
-        recentPasses.add(new ExpectedFlakes(countedAtMs, hazard * (1 + pass.flakeHazard / 2)));
+        expectedFlakeCount += hazard * (1 + pass.flakeHazard / 2);
     }
 
-    void advanceTime(long nowMs) {
-        while (!recentPasses.isEmpty() && recentPasses.element().countedAtMs < nowMs) {
-            expectedFlakeCount += recentPasses.remove().count;
-        }
+    void setOpenFlakeCount(double count) {
+        openFlakeCount = count;
     }
 
     void addFlake(double probability) {

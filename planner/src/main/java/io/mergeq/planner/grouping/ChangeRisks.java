@@ -201,6 +201,7 @@ final class ChangeRisks {
                 MAX_VERIFIED_RISK,
                 parameters.verifiedRisk * Math.pow(change.ageFactor, parameters.verifiedAgeExponent));
         change.cancelRisk = model.priors.getCancelProbability((double) Math.max(0, model.nowMs - change.acceptedAtMs));
+        change.flakeHazard = model.rates.computeFlakeHazard(change);
         change.conflictPrior = model.rates.computeConflictPrior(change);
         change.isConflictRiskOutdated = true;
         change.listNeighbors();

@@ -11,7 +11,7 @@ import java.util.Map;
 /** One solution of a {@link FailureCluster}. It assigns the blame, and retires the failures that concern no undecided change. */
 final class ClusterPosterior {
     /** In build durations from its funding, the least time for which a failure is kept. */
-    static final double MIN_RETENTION = 2;
+    private static final double MIN_RETENTION = 2;
 
     private static final double MIN_PROBABILITY = 1e-5;
     private static final double MIN_RELEVANT_PROBABILITY = 1e-3;
@@ -157,17 +157,20 @@ final class ClusterPosterior {
     }
 
     private void retireFailures(double[] flakeOdds) {
+        cluster.flakeCount = 0;
         for (int bit = flakeOdds.length - 1; bit >= 0; bit--) {
+            double probability = solver.getPosterior(bit, flakeOdds[bit]);
             if (((explainedMask & ~evidenceMask) >>> bit & 1) != 0
                     || ((relevantMask >>> bit & 1) == 0
                             && model.getElapsed(cluster.failures.get(bit).fundedAtMs) > MIN_RETENTION)) {
-                double probability = solver.getPosterior(bit, flakeOdds[bit]);
                 model.rates.addFlake(probability);
                 if (cluster.target != null) {
                     cluster.target.flakeCount += probability;
                 }
                 cluster.failures.remove(bit);
                 cluster.needsCauses = true;
+            } else {
+                cluster.flakeCount += probability;
             }
         }
     }

@@ -47,6 +47,9 @@ final class FailureCluster {
     boolean needsSolution;
     long solvedAtMs;
 
+    /** The expected number of flakes among {@link #failures}, at the latest solution. */
+    double flakeCount;
+
     // Temporary storage of PathProbability.
     long mark;
     double blameSum;

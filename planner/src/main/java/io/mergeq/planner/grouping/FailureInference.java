@@ -56,7 +56,7 @@ final class FailureInference {
                 cluster.causes.removeIf(cause -> isRuledOut(cluster, cause, pass, mark));
             }
         }
-        model.rates.addPass(pass, pass.fundedAtMs + model.toMs(ClusterPosterior.MIN_RETENTION));
+        model.rates.addPass(pass);
     }
 
     /** Records that {@code failedTargets}, or unnamed ones if that is empty, have failed in {@code failure}. It may report more later. */
@@ -128,6 +128,7 @@ final class FailureInference {
             }
         }
         clusters.removeIf(cluster -> cluster.failures.isEmpty());
+        model.rates.setOpenFlakeCount(clusters.stream().mapToDouble(cluster -> cluster.flakeCount).sum());
         for (ModeledChange change : model.getChanges()) {
             change.blame = 0;
             change.failureRisk = 0;

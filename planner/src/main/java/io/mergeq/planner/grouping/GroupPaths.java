@@ -12,7 +12,7 @@ import java.util.List;
 /** Yields the paths and the hedges of one group lazily, in descending probability, for as long as they are worth a slot. */
 final class GroupPaths {
     private static final int MAX_PATH_COUNT = 6;
-    private static final int MAX_COPY_COUNT = 4;
+    private static final int MAX_COPY_COUNT = 1 + BuildKind.MAX_HEDGES;
     private static final double MAX_HEDGE_PROBABILITY = 0.9;
 
     /** Every path includes a dependency with a smaller risk. */

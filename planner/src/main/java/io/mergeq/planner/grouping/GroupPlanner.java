@@ -197,7 +197,6 @@ final class GroupPlanner implements Planner {
         if (model.durations.getMinWorkShare() > model.parameters.maxWorkShare || model.sizeLimit.excludesGroups()) {
             load.suspendGroups(model.nowMs);
         }
-        model.rates.advanceTime(model.nowMs);
         model.pruneHistory();
         inference.updatePosteriors();
         ChangeRisks.updateRisks(model);
