@@ -1,8 +1,5 @@
 package io.mergeq.planner.grouping;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-
 /** Learns the rates of flakes, conflicts and prerequisites, each as the ratio of the inferred to the expected number. */
 final class CauseRates {
     private static final double FLAKE_PRIOR_WEIGHT = 10;

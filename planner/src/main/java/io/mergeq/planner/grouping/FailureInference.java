@@ -128,7 +128,8 @@ final class FailureInference {
             }
         }
         clusters.removeIf(cluster -> cluster.failures.isEmpty());
-        model.rates.setOpenFlakeCount(clusters.stream().mapToDouble(cluster -> cluster.flakeCount).sum());
+        model.rates.setOpenFlakeCount(
+                clusters.stream().mapToDouble(cluster -> cluster.flakeCount).sum());
         for (ModeledChange change : model.getChanges()) {
             change.blame = 0;
             change.failureRisk = 0;

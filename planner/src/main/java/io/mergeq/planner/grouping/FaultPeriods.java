@@ -39,7 +39,8 @@ final class FaultPeriods {
         Fault currentFault = queue.getAttribution().getMainlineFault();
         lastOutageBuildId = currentOutage == null ? lastOutageBuildId : queue.getLastBuildId();
         lastFaultBuildId = currentFault == null ? lastFaultBuildId : queue.getLastBuildId();
-        lastUndeclaredBuildId = currentOutage != null && outage == null ? queue.getLastBuildId() : lastUndeclaredBuildId;
+        lastUndeclaredBuildId =
+                currentOutage != null && outage == null ? queue.getLastBuildId() : lastUndeclaredBuildId;
         boolean hasGrown =
                 (currentOutage != null && outage == null) || (currentFault != null && !currentFault.equals(fault));
         if (hasGrown) {
@@ -66,7 +67,9 @@ final class FaultPeriods {
     boolean explainsFailure(ModeledBuild failure, List<String> failedTargets) {
         BuildId id = failure.id;
         boolean isOutageTotal = id.value() > lastPassedBuildId && lastPassedBuildId <= lastUndeclaredBuildId;
-        return (id.value() >= firstOutageBuildId && id.value() <= lastOutageBuildId && (failedTargets.isEmpty() || isOutageTotal))
+        return (id.value() >= firstOutageBuildId
+                        && id.value() <= lastOutageBuildId
+                        && (failedTargets.isEmpty() || isOutageTotal))
                 || (id.value() <= lastFaultBuildId
                         && faultTargets.intersects(
                                 failedTargets.isEmpty() ? failure.build.getTargets() : failedTargets));

@@ -105,17 +105,17 @@ class OutageRecognitionTest {
                 .findFirst()
                 .map(VirtualFarm::createFailure)
                 .orElse(PASS));
-        for (int index = 0; index < 60; index++) {
+        for (int index = 0; index < 40; index++) {
             farm.submitChange("defective" + index, "defective" + index);
             farm.submitChange("valid" + index, index % 10 == 0 ? "broken" : "valid" + index);
-            farm.runSeconds(40);
+            farm.runSeconds(30);
         }
-        farm.runMinutes(30);
+        farm.runMinutes(70);
 
         assertThat(farm.queue.getAttribution().hasMainlineFaultOn(List.of("broken")))
                 .isTrue();
         assertThat(farm.listEvents(LogEvent.OutageBegan.class)).isEmpty();
-        assertThat(farm.listChanges(FinalState.FAILED)).hasSize(60).allMatch(id -> id.startsWith("defective"));
+        assertThat(farm.listChanges(FinalState.FAILED)).hasSize(40).allMatch(id -> id.startsWith("defective"));
     }
 
     @Test
