@@ -42,12 +42,12 @@ A commit status does not say that its build has completed. After a first `failur
 | Any | At a second result of that build |
 | With a cancel request | When the request finds nothing to stop, or 15 s after it was accepted |
 | TeamCity without one | After the longest recent passing run, or the timeout. That is an estimate: the second status may be missing |
-| Another without one | At once, as before |
+| Another without one | At once, until it has posted a second result for a released run. From then on like TeamCity |
 
 ## Wrong options
 `AssumptionMonitor` reads a run that `fail_fast` or the timeout has released, after each webhook and three times within four minutes. A new job charges it again (`ChargeCiBranch`).
-The start of an unreported check refutes `fail_fast`, and a late pass the timeout. That leader then stops using the option. The budget is exceeded until that evidence
-arrives, and again after each failover, because the distrust is not replicated. A pass that the CI merely delivers late also counts as evidence, which only keeps slots.
+The start of an unreported check refutes `fail_fast`, and a late pass the timeout. No leader then uses the option until it changes. The budget is exceeded until that evidence
+arrives. A pass that the CI merely delivers late also counts as evidence, which only keeps slots.
 
 ## Runs that cannot be pushed
 `PushMonitor` commits `SetCiOutage` when the pusher has completed nothing for 20 s plus the push interval. The CI then counts as a job's absent worker, for which the planner already has rules.
@@ -67,7 +67,6 @@ Each was rejected by argument alone; none was tried. The bugs are open.
 | `restored-host-exceeds-ci-budget` | Keep the slots of a push in doubt | The next leader sees the same log and refs as after a push that never arrived. Each failover during a push would keep slots until an administrator releases them |
 | `ci-lost-runners-count-as-failures` | Fund a third run beside the second | A run and its hedge are lost together, so a third failure is independent only as a third round, which every defect would pay |
 | `empty-approval-without-webhook` | Count a stacked approval only if mergeq saw a diff at that time | It sees none for an unlabelled child during a failover or with `--no-webhooks`, so those would all need a second approval |
-| `private-app-status-unpinned` | A status of an unknown App is unmet | No API gives the account of a private App's id. Every repository whose required status comes from one would stop |
 | `gitea-writer-pushes-fence-and-runs` | Discard a run whose branch has moved | Results are read for the recorded commit, so a move changes no verdict. The writer's own run is not charged either way |
 | `release-branch-unprotected` | Admit nothing until the protection is verified | Queues of unprotected branches that work today would stop at the upgrade |
 | `ci-staged-pipeline-keeps-slot` | `connect` refuses without a statement of how runs end | Every existing `connect` command without these options would fail. The failure now counts at once, and `ci_run_stuck` names the option |

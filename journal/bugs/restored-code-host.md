@@ -27,6 +27,10 @@ The full list used to replace that poll's list of updates, which then missed a r
 
 ## Limit
 
-The server must lose a push before any leader has recorded its effect: its reply is lost or its leader dies within one commit of the log, and the restore precedes the next claim. Its runs then lose their slots unless the CI has reported their start.
-The next leader sees the same log and refs as after a push that never arrived, and keeping those slots would block them after each ordinary failover during a push.
+The server can lose a push before any leader has recorded its effect: its reply is lost or its leader dies within one commit of the log, and the restore precedes the next claim.
+A fence below the confirmed number proves a restore, so that claim counts every recorded push as effective, and its runs keep their slots. An ordinary failover costs nothing.
+`CiSimulationTest.runsOfAnUnacknowledgedPushKeepTheirSlotsIfTheRestoreLosesAnEarlierPushToo` tests it.
+
+What remains is a backup that was taken after the queue's previous push of branches. The next leader then sees the same log and refs as after a push that never arrived,
+and the CI can post no status for a commit that the host has lost. Keeping those slots would block them after each ordinary failover during a push, until an administrator releases them.
 `CiSimulationTest.runsOfAnUnacknowledgedPushKeepTheirSlotsAfterARestoreOfTheGitServer` is expected to fail.

@@ -1,23 +1,31 @@
 package io.mergeq.coordinator.ci;
 
+import com.google.common.collect.BiMap;
+import com.google.common.collect.EnumHashBiMap;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.ci.CheckState;
+import io.mergeq.codehost.ci.CiClient;
 import io.mergeq.codehost.ci.CiHost;
+import io.mergeq.codehost.ci.CiObservation;
+import io.mergeq.codehost.ci.CiReporter;
 import io.mergeq.codehost.ci.CiRun;
 import io.mergeq.codehost.ci.CiRunState;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.legacy.CommandVersions;
 import io.mergeq.core.model.CiBranch;
+import io.mergeq.core.model.CiLedger;
+import io.mergeq.core.model.CiRefutation;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /**
- * Watches the runs whose slots were released only because of an operator's statement about the CI. If one of them refutes that statement,
- * it is charged again, and the statement releases no further slot under this leader. Thread-safe.
+ * Watches the runs whose slots were released only because of a statement about the CI. If one of them refutes that statement, it is
+ * charged again, and the statement releases no further slot until its setting changes. Thread-safe.
  */
 final class AssumptionMonitor implements CiStep {
     /** The times after a release at which its run is read without a webhook. */
@@ -30,7 +38,9 @@ final class AssumptionMonitor implements CiStep {
     /** A statement about the CI that ends runs without evidence. */
     enum Assumption {
         FAIL_FAST,
-        TIMEOUT
+        TIMEOUT,
+        /** A build has ended when it posts its first commit status "failure". This is the default, and has no option. */
+        FINAL_FAILURE
     }
 
     /** The end of {@code run}, whose last read has shown {@code state}. */
@@ -38,7 +48,12 @@ final class AssumptionMonitor implements CiStep {
         /** A rerun by hand refutes nothing, so this requires that no reported check has started again. */
         boolean isRefutedBy(CiRunState current) {
             int addedAttemptCount = current.attemptCount() - state.attemptCount();
-            if (assumption == Assumption.TIMEOUT) {
+            if (assumption == Assumption.FINAL_FAILURE) {
+                return addedAttemptCount == 0
+                        && current.hasEnded()
+                        && !current.failedChecks().isEmpty()
+                        && current.continuation() == CiObservation.Continuation.NONE;
+            } else if (assumption == Assumption.TIMEOUT) {
                 return addedAttemptCount == 0
                         && state.openJobs().keySet().stream()
                                 .anyMatch(check -> current.checks().get(check) == CheckState.PASSED);
@@ -53,8 +68,10 @@ final class AssumptionMonitor implements CiStep {
                     && !current.hasRestartedCheck();
         }
 
+        /** Once all checks have reported their ends, only a rerun by hand or a late status can follow. */
         boolean hasNewJob(CiRunState current) {
-            return !current.openJobs().isEmpty()
+            return !state.hasEnded()
+                    && !current.openJobs().isEmpty()
                     && (current.attemptCount() > state.attemptCount()
                             || current.openJobs().containsValue(CheckState.QUEUED));
         }
@@ -67,12 +84,39 @@ final class AssumptionMonitor implements CiStep {
     private final LongSupplier clockMs;
     private final Map<String, Watch> watchesByCommit = new LinkedHashMap<>();
     private final Map<Assumption, String> branchesByRefutedAssumption = new EnumMap<>(Assumption.class);
-    private Runnable readListener = () -> {};
 
-    AssumptionMonitor(CiQueue queue, CiHost host, LongSupplier clockMs) {
+    /** The {@link CiRefutation#assumption} of each statement that the settings make. */
+    private final BiMap<Assumption, String> namesByAssumption = EnumHashBiMap.create(Assumption.class);
+
+    private Runnable readListener = () -> {};
+    private boolean hasUnrecordedChange;
+
+    AssumptionMonitor(CiQueue queue, CiClient client, CiSettings settings, LongSupplier clockMs) {
         this.queue = queue;
-        this.host = host;
+        this.host = client.host();
         this.clockMs = clockMs;
+        if (settings.failsFast()) {
+            namesByAssumption.put(Assumption.FAIL_FAST, "fail_fast");
+        }
+        settings.timeoutMs()
+                .ifPresent(timeoutMs -> namesByAssumption.put(Assumption.TIMEOUT, "timeout_ms " + timeoutMs));
+        if (client.reporter() instanceof CiReporter.Account account) {
+            namesByAssumption.put(Assumption.FINAL_FAILURE, "final_failure " + account.login());
+        }
+    }
+
+    /** Adopts the refutations of former leaders that apply to the current settings. It must precede any release. */
+    synchronized void observeLedger(CiLedger ledger) {
+        for (CiRefutation refutation : ledger.refutations()) {
+            Assumption assumption = namesByAssumption.inverse().get(refutation.assumption());
+            if (assumption != null) {
+                branchesByRefutedAssumption.putIfAbsent(assumption, refutation.branch());
+            }
+        }
+        if (!ledger.refutations().equals(listRefutations())) {
+            hasUnrecordedChange = true;
+            readListener.run();
+        }
     }
 
     /** Sets what to call when a step may be due. */
@@ -102,6 +146,7 @@ final class AssumptionMonitor implements CiStep {
 
     synchronized Optional<String> findProblem() {
         return branchesByRefutedAssumption.entrySet().stream()
+                .filter(refuted -> refuted.getKey() != Assumption.FINAL_FAILURE)
                 .findFirst()
                 .map(
                         refuted -> refuted.getKey() == Assumption.FAIL_FAST
@@ -110,7 +155,7 @@ final class AssumptionMonitor implements CiStep {
                                         + " after another had failed. Run 'mergeq connect --no-ci-fail-fast'"
                                 : "--ci-timeout is too short, and frees no further slot: a check of "
                                         + refuted.getValue()
-                                        + " has passed after it. Run 'mergeq connect' with the time at which your CI stops a check");
+                                        + " has passed after it. Run 'mergeq connect' with the longer time after which your CI stops a check");
     }
 
     @Override
@@ -128,7 +173,39 @@ final class AssumptionMonitor implements CiStep {
                 }
             }
         }
+        recordRefutations();
         return computeDelayMs();
+    }
+
+    /** If the command is lost, the next {@link #observeLedger} repeats it. */
+    private void recordRefutations() {
+        Command update;
+        synchronized (this) {
+            if (!hasUnrecordedChange) {
+                return;
+            }
+            hasUnrecordedChange = false;
+            update = new Command.SetCiRefutations(listRefutations());
+        }
+        tryExecuteCommand(update);
+    }
+
+    private synchronized List<CiRefutation> listRefutations() {
+        return branchesByRefutedAssumption.entrySet().stream()
+                .map(refuted -> new CiRefutation(
+                        Objects.requireNonNull(namesByAssumption.get(refuted.getKey())), refuted.getValue()))
+                .toList();
+    }
+
+    /** Returns false if the cluster's rules version lacks {@code command}. */
+    private boolean tryExecuteCommand(Command command) {
+        boolean isSupported = CommandVersions.findRejection(
+                        command, CiQueueState.readState(queue).rulesVersion())
+                == null;
+        if (isSupported) {
+            queue.executeCommands(List.of(command));
+        }
+        return isSupported;
     }
 
     private Map<CiRun, CiRunState> readStates(List<Release> releases) {
@@ -141,21 +218,16 @@ final class AssumptionMonitor implements CiStep {
 
     private void compareState(Release release, CiRunState state) {
         synchronized (this) {
-            if (release.isRefutedBy(state)) {
-                branchesByRefutedAssumption.putIfAbsent(release.assumption, release.run.branch());
+            if (release.isRefutedBy(state) && isTrusted(release.assumption)) {
+                branchesByRefutedAssumption.put(release.assumption, release.run.branch());
+                hasUnrecordedChange = true;
             }
         }
-        Command charge = new Command.ChargeCiBranch(release.branch);
-        if (release.hasNewJob(state)
-                && CommandVersions.findRejection(
-                                charge, CiQueueState.readState(queue).rulesVersion())
-                        == null) {
-            queue.executeCommands(List.of(charge));
-        } else if (!state.hasEnded()) {
-            return;
-        }
-        synchronized (this) {
-            watchesByCommit.remove(release.run.commit());
+        boolean isCharged = release.hasNewJob(state) && tryExecuteCommand(new Command.ChargeCiBranch(release.branch));
+        if (isCharged || (state.hasEnded() && state.continuation() == CiObservation.Continuation.NONE)) {
+            synchronized (this) {
+                watchesByCommit.remove(release.run.commit());
+            }
         }
     }
 

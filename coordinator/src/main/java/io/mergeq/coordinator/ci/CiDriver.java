@@ -38,7 +38,7 @@ final class CiDriver {
             LongSupplier clockMs,
             Function<CiStep, StepScheduler> schedulerFactory) {
         this.clockMs = clockMs;
-        this.assumptions = new AssumptionMonitor(queue, client.host(), clockMs);
+        this.assumptions = new AssumptionMonitor(queue, client, settings, clockMs);
         this.tracker = new RunTracker(client, settings, assumptions::isTrusted);
         this.outages = new PushMonitor(queue, limit.getIntervalMs(), clockMs);
         this.pusher = new BranchPusher(

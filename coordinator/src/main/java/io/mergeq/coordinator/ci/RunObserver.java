@@ -82,6 +82,7 @@ final class RunObserver implements CiStep {
     public long runStep() {
         CiQueueState state = CiQueueState.readState(queue);
         long nowMs = clockMs.getAsLong();
+        assumptions.observeLedger(state.ledger());
         tracker.updateRuns(state, nowMs);
         if (state.runs().isEmpty()) {
             reads.recordSuccess();

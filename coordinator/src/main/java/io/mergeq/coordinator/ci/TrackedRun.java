@@ -299,17 +299,28 @@ final class TrackedRun {
 
     /** Returns the release among {@link #listCommands}, if it rests on an assumption instead of the CI's reports. */
     Optional<AssumptionMonitor.Release> findAssumedRelease() {
-        if (state == null
-                || state.hasEnded()
-                || endedAtMs != NEVER
-                || findReport().isEmpty()) {
+        if (state == null || endedAtMs != NEVER || findReport().isEmpty()) {
             return Optional.empty();
         }
-        return Optional.of(new AssumptionMonitor.Release(
-                state.isInterrupted() && failsFast() ? Assumption.FAIL_FAST : Assumption.TIMEOUT,
-                Objects.requireNonNull(record.ciBranch()),
-                run,
-                state));
+        CiRunState ended = state;
+        return findAssumption(ended)
+                .map(assumption -> new AssumptionMonitor.Release(
+                        assumption, Objects.requireNonNull(record.ciBranch()), run, ended));
+    }
+
+    private Optional<Assumption> findAssumption(CiRunState ended) {
+        if (!ended.hasEnded()) {
+            return Optional.of(ended.isInterrupted() && failsFast() ? Assumption.FAIL_FAST : Assumption.TIMEOUT);
+        }
+        return ended.continuation() == Continuation.POSSIBLE
+                        && stopRequestedAtMs == NEVER
+                        && !reportsFailuresEarly(ended)
+                ? Optional.of(Assumption.FINAL_FAILURE)
+                : Optional.empty();
+    }
+
+    private boolean reportsFailuresEarly(CiRunState current) {
+        return current.continuation() == Continuation.LIKELY || !isTrusted.test(Assumption.FINAL_FAILURE);
     }
 
     private boolean failsFast() {
@@ -342,7 +353,7 @@ final class TrackedRun {
         } else if (acceptsRequests && !isCancelAttempted) {
             return NEVER;
         }
-        return state.continuation() == Continuation.LIKELY
+        return reportsFailuresEarly(state)
                 ? Math.min(timeoutAtMs, failedAtMs + maxPassDurationMs.getAsLong())
                 : Long.MIN_VALUE;
     }

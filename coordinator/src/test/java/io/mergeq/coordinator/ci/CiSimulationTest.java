@@ -153,14 +153,14 @@ class CiSimulationTest {
     }
 
     @Test
-    void claimKeepsTheConfirmedPushesAfterARestoreOfTheGitServer() {
+    void claimKeepsAllRecordedPushesAfterARestoreOfTheGitServer() {
         FenceOwner owner = new FenceOwner("lineage", 0);
         Optional<BuildFence> restored = Optional.of(new BuildFence(owner, 1, 2, "commit"));
 
         assertThat(BuildFence.createClaim(
                         restored, "commit", owner, 2, new CiLedger(CiLedger.Adoption.DONE, 7, 6, CiChecks.NONE, false)))
                 .map(BuildFence::pushNumber)
-                .hasValue(6L);
+                .hasValue(7L);
     }
 
     @ParameterizedTest
@@ -187,6 +187,31 @@ class CiSimulationTest {
         assertThat(simulation.cluster.getView().getLedger().listCiRuns())
                 .map(run -> run.getRecord().spec().id())
                 .containsAll(pushedIds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runsOfAnUnacknowledgedPushKeepTheirSlotsIfTheRestoreLosesAnEarlierPushToo(boolean replacesLeader) {
+        CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.CONFIRMING, Duration.ZERO);
+        simulation.submitChange(new ChangeId("before the backup"), false);
+        simulation.checkVerdicts();
+        simulation.runFor(Duration.ofMinutes(1));
+        Runnable restore = simulation.branches.createBackup();
+        simulation.submitChange(new ChangeId("after the backup"), false);
+        simulation.checkVerdicts();
+        simulation.branches.lostReplyAction = () -> {
+            restore.run();
+            simulation.branches.lostReplyAction = null;
+            if (replacesLeader) {
+                simulation.startTerm();
+            }
+        };
+        simulation.ci.startOutage(Duration.ofMinutes(1).toMillis());
+        simulation.submitChange(new ChangeId("in doubt"), false);
+
+        simulation.checkVerdicts();
+
+        assertThat(simulation.branches.lostReplyAction).isNull();
     }
 
     /** An open bug: see journal/bugs/restored-code-host.md. */
@@ -412,6 +437,34 @@ class CiSimulationTest {
         submitChanges(simulation, 3);
 
         simulation.checkVerdicts();
+        simulation.startTerm();
+        simulation.submitChange(new ChangeId("after a failover"), true);
+        simulation.checkVerdicts();
+        assertThat(simulation.findProblem().orElse("")).startsWith(option);
+        simulation.reconnectWithTimeout(Duration.ofMillis(SimulatedCi.TIMEOUT_MS));
+        simulation.checkCleanup();
+        assertThat(simulation.cluster.getView().getLedger().getCi().refutations())
+                .isEmpty();
+    }
+
+    @Test
+    void ciThatPostsFailuresBeforeTheEndIsRecognizedAndStaysWithinTheBudget() {
+        CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.UNCANCELLABLE, Duration.ZERO);
+        simulation.ci.postsFailuresEarly = true;
+        simulation.reconnectWithoutTimeout(/* failsFast= */ false);
+        simulation.environment.checksBudget = false;
+        submitChanges(simulation, 6);
+        simulation.checkVerdicts();
+        simulation.runFor(Duration.ofMinutes(1));
+
+        simulation.environment.checksBudget = true;
+        simulation.startTerm();
+        for (int index = 0; index < 6; index++) {
+            simulation.submitChange(new ChangeId("later" + index), true);
+        }
+
+        simulation.checkVerdicts();
+        simulation.checkCleanup();
     }
 
     private static void submitChanges(CiSimulation simulation, int defectCount) {

@@ -88,6 +88,9 @@ final class SimulatedCi implements CiHost, CiCanceller {
     /** The number of checks that start before one that flakes. It is negative if none will. */
     int checksBeforeFlake = -1;
 
+    /** Whether a check that will fail posts that at its start, and again at its end. All checks then take equally long. */
+    boolean postsFailuresEarly;
+
     /** The number of pushes before one that the CI loses in a crash. It is negative if none will be lost. */
     int pushesBeforeLoss = -1;
 
@@ -265,7 +268,11 @@ final class SimulatedCi implements CiHost, CiCanceller {
         if (brokenResult != null || flakes) {
             brokenCommits.add(execution.commit);
         }
-        environment.loop.scheduleTask(5_000 + environment.drawDelayMs(TIMEOUT_MS - 5_000), () -> {
+        if (postsFailuresEarly && result == CheckState.FAILED) {
+            postReport(execution, check, result);
+        }
+        long durationMs = postsFailuresEarly ? TIMEOUT_MS / 2 : 5_000 + environment.drawDelayMs(TIMEOUT_MS - 5_000);
+        environment.loop.scheduleTask(durationMs, () -> {
             if (check.state == CheckState.RUNNING && check.attemptCount == attempt) {
                 setState(execution, check, result);
                 if (hasStages) {
@@ -296,8 +303,14 @@ final class SimulatedCi implements CiHost, CiCanceller {
 
     private void setState(Execution execution, Check check, CheckState state) {
         check.state = state;
+        postReport(execution, check, state);
+    }
+
+    private void postReport(Execution execution, Check check, CheckState state) {
         String url = "http://127.0.0.1/" + check.name + "/" + check.attemptCount;
-        CiObservation.Report report = new CiObservation.Report(check.name, REPORTER, state, url, url);
+        CiObservation.Report report = postsFailuresEarly && state == CheckState.FAILED
+                ? CiObservation.Report.ofCommitStatus(check.name, "ci", "failure", "", url)
+                : new CiObservation.Report(check.name, REPORTER, state, url, url);
         if (kind != Kind.CONFIRMING || !environment.isHostDown()) {
             execution.reports.addAll(Collections.nCopies(environment.injectFault(10) ? 2 : 1, report));
             if (!environment.isHostDown() && !environment.injectFault(10)) {

@@ -6,6 +6,7 @@ import io.mergeq.core.model.BuildKind;
 import io.mergeq.core.model.BuildReport;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.CiBranch;
+import io.mergeq.core.model.CiRefutation;
 import io.mergeq.core.model.FailedTest;
 import io.mergeq.core.model.HoldReason;
 import io.mergeq.core.model.JobClaim;
@@ -361,6 +362,18 @@ public sealed interface Command {
      * the jobs of the runs that have no branch wait again, so that other queues can use their slots.
      */
     record SetCiOutage(boolean hasOutage) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Replaces the queue's refuted assumptions about the team's CI, so that a later leader does not rely on them. */
+    record SetCiRefutations(List<CiRefutation> refutations) implements Command {
+        public SetCiRefutations {
+            refutations = List.copyOf(refutations);
+        }
+
         @Override
         public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
             visitor.visit(this);

@@ -52,6 +52,8 @@ public interface CommandVisitor<X extends Exception> {
 
     void visit(Command.SetCiOutage command) throws X;
 
+    void visit(Command.SetCiRefutations command) throws X;
+
     void visit(Command.ChargeCiBranch command) throws X;
 
     void visit(Command.AdoptCiBranches command) throws X;

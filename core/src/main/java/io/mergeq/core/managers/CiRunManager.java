@@ -15,6 +15,7 @@ import io.mergeq.core.model.CancelReason;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.CiBranch;
 import io.mergeq.core.model.CiLedger;
+import io.mergeq.core.model.CiRefutation;
 import io.mergeq.core.model.CiStart;
 import io.mergeq.core.model.ReportedFailure;
 import io.mergeq.core.model.RunRecord;
@@ -113,6 +114,10 @@ final class CiRunManager {
             throw new CommandRejectedException(INVALID_ARGUMENT, "commit " + branch.commit() + " already holds a slot");
         }
         chargeBranch(branch);
+    }
+
+    void setRefutations(List<CiRefutation> refutations) {
+        ledger.setCi(ledger.getCi().withRefutations(refutations));
     }
 
     void setOutage(boolean hasOutage) {

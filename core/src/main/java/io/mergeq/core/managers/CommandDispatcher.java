@@ -70,6 +70,11 @@ public final class CommandDispatcher implements CommandVisitor<CommandRejectedEx
     }
 
     @Override
+    public void visit(Command.SetCiRefutations command) {
+        new CiRunManager(queue).setRefutations(command.refutations());
+    }
+
+    @Override
     public void visit(Command.ChargeCiBranch command) throws CommandRejectedException {
         new CiRunManager(queue).chargeReleasedBranch(command.branch());
     }

@@ -56,8 +56,9 @@ public record BuildFence(FenceOwner owner, long term, long pushNumber, String co
         }
         // Before the adoption, the fence can be that of a removed queue with the same branch.
         long pushNumber = replaced.filter(fence -> fence.owner.equals(owner) && ci.adoption() == CiLedger.Adoption.DONE)
-                // A restore of the remote moves the fence back.
-                .map(fence -> Math.max(fence.pushNumber, ci.confirmedPushNumber()))
+                // A restore of the remote moves the fence back, and may have lost an unconfirmed push too.
+                .map(BuildFence::pushNumber)
+                .filter(number -> number >= ci.confirmedPushNumber())
                 .orElse(ci.pushCount());
         return Optional.of(new BuildFence(owner, term, pushNumber, commit));
     }
