@@ -64,6 +64,16 @@ class LostEditTest {
                 new Versions("with an adjacent edit", TEXT, inserted, TEXT.replace("key 2", "two")),
                 new Versions("element of a list", "[\na\n]\n", "[\na,\nb\n]\n", "[\na,\nb,\nc\n]\n", "[\na,\nc\n]\n"),
                 new Versions("line that is added elsewhere", TEXT, inserted, TEXT, TEXT + "new\n"),
+                new Versions("line of an inserted block", TEXT, TEXT + "new 1\nnew 2\n", TEXT + "new 1\n"),
+                new Versions("line of an added file", "", TEXT, TEXT.replace("key 3\n", "")),
+                new Versions("word of an edited line", "f(a=1, b=3)\n", "f(a=2, b=4)\n", "f(a=1, b=4)\n"),
+                new Versions("inserted argument", "f(a)\n", "f(a, b, c)\n", "f(a, c)\n"),
+                new Versions(
+                        "word of a line that was edited since",
+                        "f(a=1, b=3)\n",
+                        "f(a=2, b=3)\n",
+                        "f(a=2, b=4)\n",
+                        "f(a=1, b=4)\n"),
                 new Versions("below another entry", TEXT, TEXT + "new\n", TEXT + "new\nother\n", TEXT + "other\n"));
     }
 
@@ -71,7 +81,15 @@ class LostEditTest {
         String inserted = TEXT.replace("key 2", "new 1\nnew 2\nkey 2");
         return Stream.of(
                 new Versions("inserted line is replaced", TEXT, TEXT + "new\n", TEXT + "other\n"),
-                new Versions("inserted block is shortened", TEXT, inserted, inserted.replace("new 2\n", "")),
+                new Versions("inserted block is rewritten", TEXT, inserted, TEXT.replace("key 2", "other\nkey 2")),
+                new Versions(
+                        "deleted part is restored", TEXT, inserted, inserted.replace("new 2\n", ""), inserted + "a\n"),
+                new Versions("edited word is edited again", "f(a=1, b=3)\n", "f(a=2, b=4)\n", "f(a=5, b=4)\n"),
+                new Versions(
+                        "equal word is deleted elsewhere",
+                        "a b\n" + TEXT,
+                        "a b\n" + TEXT + "b\n",
+                        "a\n" + TEXT + "b\n"),
                 new Versions("inserted block is moved", TEXT, inserted, TEXT + "new 1\nnew 2\n"),
                 new Versions("inserted lines are sorted", TEXT, inserted, "new 1\n" + TEXT + "new 2\n"),
                 new Versions("adjacent line is deleted", TEXT, inserted, inserted.replace("key 2\n", "")),

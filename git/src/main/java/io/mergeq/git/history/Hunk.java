@@ -3,13 +3,22 @@ package io.mergeq.git.history;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hunk without context. {@code added} and {@code removed} are the hash codes of its lines. They omit the lines without a letter or
  * digit, which unrelated edits share.
+ *
+ * @param words the same hunk with the hash codes of words in place of those of lines; null if they were not read
  */
-record Hunk(Range oldRange, Range newRange, Multiset<Integer> added, Multiset<Integer> removed) {
+record Hunk(
+        Range oldRange,
+        Range newRange,
+        Multiset<Integer> added,
+        Multiset<Integer> removed,
+        @Nullable Hunk words) {
     /** The lines from index {@code start} to before {@code end}. */
     record Range(int start, int end) {
         /** The range of a binary file's only hunk. */
@@ -22,7 +31,12 @@ record Hunk(Range oldRange, Range newRange, Multiset<Integer> added, Multiset<In
     }
 
     Hunk(Range oldRange, Range newRange) {
-        this(oldRange, newRange, HashMultiset.create(), HashMultiset.create());
+        this(oldRange, newRange, HashMultiset.create(), HashMultiset.create(), null);
+    }
+
+    /** Returns this hunk with empty {@link #words}. */
+    Hunk withWords() {
+        return new Hunk(oldRange, newRange, added, removed, new Hunk(oldRange, newRange));
     }
 
     boolean isBinary() {
@@ -82,6 +96,22 @@ record Hunk(Range oldRange, Range newRange, Multiset<Integer> added, Multiset<In
                         && laterNet.removed.isEmpty() == net.added.isEmpty());
     }
 
+    /** Returns whether this hunk only reorders its lines. */
+    boolean isNeutral() {
+        return added.equals(removed);
+    }
+
+    /** Returns whether {@code later} takes back lines of this hunk, and makes no other edit. */
+    boolean isPartlyUndoneBy(Hunk later) {
+        return cancelLines().containsLines(later.cancelLines().swapSides());
+    }
+
+    /** Returns whether this hunk and {@code other} both add one line, or both remove one. */
+    boolean sharesLineWith(Hunk other) {
+        Hunk net = cancelLines();
+        return !Collections.disjoint(net.added, other.added) || !Collections.disjoint(net.removed, other.removed);
+    }
+
     /** Returns the lines of {@code later}, a diff that starts at this hunk's result, that take back lines of this hunk. */
     Hunk findInverse(List<Hunk> later) {
         Hunk net = cancelLines();
@@ -112,10 +142,10 @@ record Hunk(Range oldRange, Range newRange, Multiset<Integer> added, Multiset<In
     }
 
     private Hunk swapSides() {
-        return new Hunk(newRange, oldRange, removed, added);
+        return new Hunk(newRange, oldRange, removed, added, null);
     }
 
     private Hunk withLines(Multiset<Integer> newAdded, Multiset<Integer> newRemoved) {
-        return new Hunk(oldRange, newRange, HashMultiset.create(newAdded), HashMultiset.create(newRemoved));
+        return new Hunk(oldRange, newRange, HashMultiset.create(newAdded), HashMultiset.create(newRemoved), null);
     }
 }

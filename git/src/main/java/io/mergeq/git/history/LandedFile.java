@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One file that a landing modified, with its later paths and versions. Not thread-safe. */
@@ -52,9 +54,7 @@ final class LandedFile {
     /** Returns the pairs that {@link #isLost} usually compares. */
     List<Pair> listPairs(Map<String, FileChange> headChanges) {
         Version head = findHeadVersion(headChanges);
-        return head == null
-                        || !change.oldVersion().exists()
-                        || !getLastVersion().exists()
+        return head == null || !getLastVersion().exists()
                 ? List.of()
                 : List.of(
                         new Pair(change.oldVersion(), change.newVersion()),
@@ -88,8 +88,11 @@ final class LandedFile {
         Version landed = change.newVersion();
         Version last = getLastVersion();
         Version head = findHeadVersion(headChanges);
-        if (head == null || (!old.exists() && last.exists() && !countsEdits)) {
+        if (head == null) {
             return false;
+        }
+        if (!old.exists() && last.exists() && !countsEdits) {
+            return hasLostPart(head, diffs);
         }
         if (!last.exists()) {
             return !old.exists() || countsEdits;
@@ -120,7 +123,52 @@ final class LandedFile {
                 return true;
             }
         }
+        return hasLostPart(head, diffs);
+    }
+
+    /** Returns whether a commit has done nothing to this file but take back some lines or words of the landing, which {@code head} has. */
+    private boolean hasLostPart(Version head, VersionDiffs diffs) throws GitException {
+        Version landed = change.newVersion();
+        List<Hunk> hunks =
+                diffs.findHunks(new Pair(change.oldVersion(), landed)).orElse(List.of());
+        List<Hunk> lastHunks =
+                diffs.findHunks(new Pair(landed, getLastVersion())).orElse(List.of());
+        List<Hunk> headHunks = diffs.findHunks(new Pair(landed, head)).orElse(List.of());
+        List<UnaryOperator<List<Hunk>>> units = List.of(UnaryOperator.identity(), LandedFile::listWordHunks);
+        for (UnaryOperator<List<Hunk>> unit : units) {
+            List<Hunk> landedHunks = unit.apply(hunks);
+            List<Hunk> lastUnits = unit.apply(lastHunks);
+            List<Hunk> headUnits = unit.apply(headHunks);
+            List<Hunk> reverts = null;
+            for (Hunk hunk : landedHunks) {
+                Hunk inverse = hunk.findInverse(lastUnits);
+                if (inverse.countLines() == 0 || hunk.findInverse(headUnits).containsLines(inverse)) {
+                    continue;
+                }
+                if (reverts == null) {
+                    reverts = listPartialReverts(landedHunks, Lists.transform(readSteps(diffs), unit::apply));
+                }
+                if (reverts.stream()
+                        .anyMatch(revert -> hunk.isPartlyUndoneBy(revert) && revert.sharesLineWith(inverse))) {
+                    return true;
+                }
+            }
+        }
         return false;
+    }
+
+    /** Returns the hunks of those {@code steps} that only take back parts of {@code landedHunks}. */
+    private static List<Hunk> listPartialReverts(List<Hunk> landedHunks, List<List<Hunk>> steps) {
+        return steps.stream()
+                .filter(step -> step.stream()
+                        .allMatch(later -> later.isNeutral()
+                                || landedHunks.stream().anyMatch(hunk -> hunk.isPartlyUndoneBy(later))))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static List<Hunk> listWordHunks(List<Hunk> hunks) {
+        return hunks.stream().flatMap(hunk -> Stream.ofNullable(hunk.words())).toList();
     }
 
     /** {@code lastHunks} and {@code headHunks} lead from the landed version to the last one and to that of the head. */

@@ -25,6 +25,10 @@ record LineChanges(Multiset<Integer> added, Multiset<Integer> removed, ListMulti
     static final int MAX_DIFFS_PER_COMMAND = 200;
 
     private static final int MAX_PATCH_BYTES = 32 << 20;
+    /** The words of a larger patch would need too much memory. */
+    private static final int MAX_WORD_PATCH_LENGTH = 2 << 20;
+
+    private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}_]+|[!<>=&|+*/%-]+");
     private static final Pattern COMMIT_ID = Pattern.compile("[0-9a-f]{40}");
 
     /** A new element of a list adds a comma to the previous one. */
@@ -34,6 +38,12 @@ record LineChanges(Multiset<Integer> added, Multiset<Integer> removed, ListMulti
 
     /** Returns one element for each of {@code diffs}, or none if their patches are too large to read. */
     static List<LineChanges> readChanges(Git git, List<ModifiedPaths.Diff> diffs) throws GitException {
+        return readChanges(git, diffs, /* readsWords= */ false);
+    }
+
+    /** With {@code readsWords}, the hunks of all but large patches have {@link Hunk#words}. */
+    static List<LineChanges> readChanges(Git git, List<ModifiedPaths.Diff> diffs, boolean readsWords)
+            throws GitException {
         String patches;
         try {
             patches = git.withOutputLimit(MAX_PATCH_BYTES)
@@ -49,10 +59,10 @@ record LineChanges(Multiset<Integer> added, Multiset<Integer> removed, ListMulti
         } catch (OutputLimitException e) {
             return List.of();
         }
-        return parsePatches(patches);
+        return parsePatches(patches, readsWords && patches.length() <= MAX_WORD_PATCH_LENGTH);
     }
 
-    private static List<LineChanges> parsePatches(String patches) {
+    private static List<LineChanges> parsePatches(String patches, boolean readsWords) {
         List<LineChanges> changes = new ArrayList<>();
         String fileHeader = "";
         List<String> objectIds = List.of();
@@ -65,6 +75,13 @@ record LineChanges(Multiset<Integer> added, Multiset<Integer> removed, ListMulti
                 if (line.chars().anyMatch(Character::isLetterOrDigit)) {
                     (line.startsWith("+") ? hunk.added() : hunk.removed())
                             .add(LINE_END.trimTrailingFrom(line.substring(1)).hashCode());
+                    Hunk words = hunk.words();
+                    if (words != null) {
+                        WORD.matcher(line.substring(1))
+                                .results()
+                                .map(word -> word.group().hashCode())
+                                .forEach((line.startsWith("+") ? words.added() : words.removed())::add);
+                    }
                 }
             } else if (COMMIT_ID.matcher(line).matches()) {
                 changes.add(new LineChanges(HashMultiset.create(), HashMultiset.create(), ArrayListMultimap.create()));
@@ -82,6 +99,7 @@ record LineChanges(Multiset<Integer> added, Multiset<Integer> removed, ListMulti
                 hunk = header.lookingAt()
                         ? new Hunk(parseRange(header, 1), parseRange(header, 3))
                         : new Hunk(Hunk.Range.NONE, Hunk.Range.NONE);
+                hunk = readsWords ? hunk.withWords() : hunk;
                 LineChanges last = changes.get(changes.size() - 1);
                 last.hunksByFile.put(fileHeader, hunk);
                 if (hunk.isBinary()) {

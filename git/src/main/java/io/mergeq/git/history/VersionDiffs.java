@@ -46,7 +46,8 @@ final class VersionDiffs {
     private void readPatch(List<Pair> pairs) throws GitException {
         List<LineChanges> changes = LineChanges.readChanges(
                 mirror.getGit(),
-                List.of(new Diff(writeCommit(pairs, Pair::oldVersion), writeCommit(pairs, Pair::newVersion))));
+                List.of(new Diff(writeCommit(pairs, Pair::oldVersion), writeCommit(pairs, Pair::newVersion))),
+                /* readsWords= */ true);
         if (changes.isEmpty() && pairs.size() > 1) {
             for (List<Pair> half : Lists.partition(pairs, (pairs.size() + 1) / 2)) {
                 readPatch(half);
