@@ -46,7 +46,7 @@ record EarlierReverts(Mirror mirror, String tip) {
     /** A commit that restores the edits without naming {@code revert} is another change, whose work a second revert would remove. */
     private boolean isReverted(Diff revert) throws GitException {
         for (Diff diff : listNamingDiffs(revert.commit(), revert.commit())) {
-            if (undoesDiff(diff, revert)) {
+            if (undoesDiff(diff, revert) || undoesPart(diff, revert)) {
                 return !isReverted(diff);
             }
         }
@@ -61,6 +61,18 @@ record EarlierReverts(Mirror mirror, String tip) {
                 && !expected.hasTree(mirror.readTreeId(diff.base()))
                 && merger.mergeTrees(diff.base(), diff.commit(), expected.tree())
                         .hasTree(mirror.readTreeId(diff.commit()));
+    }
+
+    /** Returns whether {@code diff} has only edits of the revert of {@code undone}, or all its edits of one file. */
+    private boolean undoesPart(Diff diff, Diff undone) throws GitException {
+        TreeMerger merger = new TreeMerger(mirror);
+        TreeMerger.Merge expected = merger.mergeTrees(undone.commit(), diff.base(), undone.base());
+        List<String> paths = ModifiedPaths.listPaths(mirror.getGit(), diff.base(), diff.commit());
+        return !paths.isEmpty()
+                && (!Set.copyOf(ModifiedPaths.listPaths(mirror.getGit(), expected.tree(), diff.commit()))
+                                .containsAll(paths)
+                        || merger.mergeTrees(diff.base(), diff.commit(), expected.tree())
+                                .hasTree(expected.tree()));
     }
 
     /** Returns the later diffs whose commit, or one that it merges, says that it reverts {@code namedCommit}. */

@@ -152,6 +152,23 @@ class RevertTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revertsAChangeAfterAnAmendedRevertOfItsRevert(boolean omitsAll) throws IOException {
+        AcceptedBranch change = createChange("change", "main", "a", "b");
+        String landedCommit = landChanges(false, change).get(0);
+        String revert = mergeRevert(landedCommit);
+        remote.writeFiles(Map.of(omitsAll ? "other" : "a", "change"));
+        remote.commitAndPush("main", "Reapply\n\nThis reverts commit " + revert + ".");
+
+        if (omitsAll) {
+            assertThatThrownBy(() -> computeRevert(change, landedCommit))
+                    .hasMessageContaining("is already reverted by commit " + revert);
+        } else {
+            assertThat(listFiles(computeRevert(change, landedCommit))).containsExactly("README");
+        }
+    }
+
     @Test
     void pushReplacesACommitThatWasSquashed() throws IOException {
         AcceptedBranch change = createChange("change", "main", "a");
