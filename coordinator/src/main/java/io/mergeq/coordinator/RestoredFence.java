@@ -68,8 +68,8 @@ public final class RestoredFence {
     }
 
     /**
-     * Follows {@link #takeFences}, for all other queues. One unavailable repository must not prevent the restore, so this returns the error
-     * of each queue whose fence it could not take. The leader takes those once it can.
+     * Follows {@link #takeFences}, for all other queues. It returns the error of each queue whose fence it could not take,
+     * so that an operator can continue without those. The leader takes them once it can.
      */
     public static Map<String, String> takeOtherFences(
             RestoredQueue queue, CoordinatorConfig config, Path configFile, InstantSource clock) {

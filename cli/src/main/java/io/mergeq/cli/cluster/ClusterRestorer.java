@@ -1,5 +1,6 @@
 package io.mergeq.cli.cluster;
 
+import com.google.common.base.Joiner;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.node.ProcessLock;
@@ -18,6 +19,10 @@ import java.time.Clock;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +40,7 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
      * @param stateDirectory holds the restored state, and must be the data directory of {@code stateCoordinator}
      * @param fenceRefs the refs on the remote that now keep the old cluster from landing in the cluster's own repository
      * @param fenceErrors why the fence of each of these other queues could not be taken
+     * @param disabledFiles the new paths of the configuration files that a test of the backup must not use
      */
     record Report(
             String clusterId,
@@ -50,7 +56,8 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
             List<String> fenceRefs,
             List<FenceError> fenceErrors,
             int queueCount,
-            List<ReplacedPause> replacedPauses) {}
+            List<ReplacedPause> replacedPauses,
+            List<String> disabledFiles) {}
 
     /** A pause of the backup, which ends together with that of the restore. */
     record ReplacedPause(String queue, String actor, String reason) {}
@@ -63,11 +70,22 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
         REMOVE
     }
 
-    /** Without {@code otherRepositories}, it keeps them if {@code repository.url} is that of the backup, and otherwise throws. */
-    Report restoreBackup(Path archive, @Nullable OtherRepositories otherRepositories) throws IOException {
+    /**
+     * Without {@code otherRepositories}, it keeps them if {@code repository.url} is that of the backup, and otherwise throws.
+     *
+     * @param skippedQueues the further queues without whose fences the restore may continue
+     */
+    Report restoreBackup(Path archive, @Nullable OtherRepositories otherRepositories, Set<String> skippedQueues)
+            throws IOException {
         requireStoppedNodes();
         try (RestoredQueue queue =
                 RestoredQueue.loadBackup(archive, loadCoordinators().get(0))) {
+            PredecessorGuard guard =
+                    new PredecessorGuard(directory, loadCoordinators().get(0), queue.getMetadata());
+            boolean mayBeTest = guard.hasOtherRepository() && otherRepositories != OtherRepositories.KEEP;
+            if (!mayBeTest && loadCoordinators().get(0).repository().isPresent()) {
+                guard.requireStoppedPredecessor();
+            }
             if (otherRepositories == null) {
                 requireUnambiguousRepositories(queue);
             } else if (otherRepositories == OtherRepositories.REMOVE) {
@@ -75,11 +93,13 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
             }
             List<String> fenceRefs = takeFences(queue);
             List<FenceError> fenceErrors = takeOtherFences(queue);
+            requireFences(queue, fenceErrors, skippedQueues);
+            String suffix = ".before-restore-" + clock.millis();
+            List<String> disabledFiles = mayBeTest ? guard.disableOutboundFiles(suffix) : List.of();
             replaceClusterId(CoordinatorConfig.createRestoredClusterId(
                     queue.getMetadata().clusterId()));
             List<CoordinatorConfig> coordinators = loadCoordinators();
             CoordinatorConfig first = coordinators.get(0);
-            String suffix = ".before-restore-" + clock.millis();
             List<String> archivedDirectories = new ArrayList<>();
             for (CoordinatorConfig coordinator : coordinators) {
                 CoordinatorStorage.archiveStorage(coordinator, suffix)
@@ -111,7 +131,30 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
                                     pause.getKey().value(),
                                     pause.getValue().actor(),
                                     pause.getValue().reason()))
-                            .toList());
+                            .toList(),
+                    disabledFiles);
+        }
+    }
+
+    /** The name of a pattern in {@code skippedQueues} stands for its queues. */
+    private static void requireFences(RestoredQueue queue, List<FenceError> errors, Set<String> skippedQueues) {
+        Map<String, String> messagesByName = new TreeMap<>();
+        for (FenceError error : errors) {
+            QueueView view = Objects.requireNonNull(
+                    queue.getStore().getView().getCluster().findQueue(new QueueName(error.queue())));
+            QueueName parent = view.getSettings().parent();
+            if (!skippedQueues.contains(error.queue()) && (parent == null || !skippedQueues.contains(parent.value()))) {
+                messagesByName.putIfAbsent(parent == null ? error.queue() : parent.value(), error.message());
+            }
+        }
+        if (!messagesByName.isEmpty()) {
+            throw new CommandException(
+                    ExitStatus.UNAVAILABLE,
+                    "nothing was restored, because the old cluster could still land in these queues, whose fences could not be taken:\n"
+                            + Joiner.on("\n").withKeyValueSeparator(": ").join(messagesByName)
+                            + "\nThe other fences are taken. Repeat the command once this machine can push to these repositories."
+                            + " If every old coordinator is stopped for good, you can instead add --skip-fence "
+                            + String.join(",", messagesByName.keySet()));
         }
     }
 

@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,8 +31,16 @@ public final class RestoreCommand implements Callable<Integer> {
             names = "--other-repositories",
             paramLabel = "keep|remove",
             description =
-                    "Whether the queues of further repositories stay, and take their fences. Required if repository.url differs from that of the backup.")
+                    "Whether the queues of further repositories stay, and take their fences. Required if repository.url differs from that of the backup. Only keep then leaves the launcher and the notifications enabled.")
     private ClusterRestorer.@Nullable OtherRepositories otherRepositories;
+
+    @Option(
+            names = "--skip-fence",
+            paramLabel = "QUEUE",
+            split = ",",
+            description =
+                    "Continue if the fence of this further queue cannot be taken. A running coordinator of the old cluster could land there.")
+    private Set<String> skippedQueues = new HashSet<>();
 
     @Mixin
     private ClusterDirectoryOption directoryOption = new ClusterDirectoryOption();
@@ -42,8 +52,8 @@ public final class RestoreCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         ClusterDirectory directory = directoryOption.requireCluster();
         try (FileChannel unused = directory.acquireLock()) {
-            ClusterRestorer.Report report =
-                    new ClusterRestorer(directory, Clock.systemUTC()).restoreBackup(file, otherRepositories);
+            ClusterRestorer.Report report = new ClusterRestorer(directory, Clock.systemUTC())
+                    .restoreBackup(file, otherRepositories, skippedQueues);
             output.printResult(report, writer -> printReport(report, writer));
         }
         return ExitStatus.SUCCESS;
@@ -69,6 +79,12 @@ public final class RestoreCommand implements Callable<Integer> {
                 .forEach(error -> writer.printf(
                         "The old cluster can land in queue %s until this one reaches its repository: %s%n",
                         error.queue(), error.message()));
+        if (!report.disabledFiles().isEmpty()) {
+            writer.println(
+                    "repository.url differs from that of the backup, so this may be a test, which must launch no CI job and send no"
+                            + " notification. If this cluster replaces the old one, give these files their former names:");
+            report.disabledFiles().forEach(path -> writer.println("  " + path));
+        }
         String allQueues = report.queueCount() > 1 ? " --all-queues" : "";
         writer.printf(
                 "The restored state is in %s, which must be the data directory of %s.%n",

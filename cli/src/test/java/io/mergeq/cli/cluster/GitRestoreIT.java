@@ -3,6 +3,7 @@ package io.mergeq.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
 import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.client.QueueClient;
@@ -18,6 +19,7 @@ import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -163,6 +165,11 @@ class GitRestoreIT {
                         "--build-command",
                         "true")
                 .assertSuccess();
+        List<Path> outboundFiles =
+                List.of(root.resolve("coordinator-1/launcher.yaml"), root.resolve("coordinator-1/notifications.yaml"));
+        for (Path file : outboundFiles) {
+            Files.writeString(file, "");
+        }
         String expectedRefs = tools.getRemoteGit().runCommand("for-each-ref").output();
 
         String refusal =
@@ -176,12 +183,55 @@ class GitRestoreIT {
         assertThat(refusal).contains("nothing was restored", "--other-repositories remove");
         assertThat(report.get("queue_count").asInt()).isOne();
         assertThat(report.get("pending_changes")).isEmpty();
+        assertThat(outboundFiles).noneMatch(Files::exists);
+        assertThat(report.get("disabled_files"))
+                .hasSameSizeAs(outboundFiles)
+                .allMatch(file -> Files.exists(Path.of(file.asText())));
+        Files.writeString(outboundFiles.get(0), "");
 
         CommandProcess.runMergeq("restore", backup, "--data-dir", root, "--other-repositories", "keep")
                 .assertSuccess();
         assertThat(tools.getRemoteGit().runCommand("for-each-ref").output())
                 .contains("branches/release_1/fence")
                 .isNotEqualTo(expectedRefs);
+        assertThat(outboundFiles.get(0)).exists();
+    }
+
+    @Test
+    void restoreIsRefusedBesideTheRunningClusterAndWithoutAFurtherFence(@TempDir Path directory) throws IOException {
+        TestRemote main = new TestRemote(Files.createDirectory(directory.resolve("main")));
+        TestRemote tools = new TestRemote(Files.createDirectory(directory.resolve("tools")));
+        Path root = directory.resolve("cluster");
+        Path backup = directory.resolve("backup.zip");
+        try (ProcessCluster cluster = ProcessCluster.start(
+                root, "--coordinators", 1, "--workers", 1, "--repository", main.getUrl(), "--build-command", "true")) {
+            cluster.runCommand("queue", "add", "tools", "--repository", tools.getUrl())
+                    .assertSuccess();
+            cluster.runCommand("backup", backup).assertSuccess();
+            Path copy = directory.resolve("copy");
+            for (String file : List.of("client.yaml", "coordinator-1/coordinator.yaml")) {
+                MoreFiles.createParentDirectories(copy.resolve(file));
+                Files.copy(root.resolve(file), copy.resolve(file), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+
+            assertThat(CommandProcess.runMergeq("restore", backup, "--data-dir", copy)
+                            .standardError())
+                    .contains("nothing was restored", "still serves requests");
+            assertThat(main.getRemoteGit()
+                            .runCommand("for-each-ref", RemoteRefs.FENCE_REF)
+                            .output())
+                    .isEmpty();
+
+            cluster.stopAllNodes();
+            tools.installHook("pre-receive", "exit 1");
+            var refusal = CommandProcess.runMergeq("restore", backup, "--data-dir", root);
+            assertThat(refusal.exitStatus()).isEqualTo(3);
+            assertThat(refusal.standardError()).contains("nothing was restored", "--skip-fence tools");
+            assertThat(CommandProcess.runMergeq("restore", backup, "--data-dir", root, "--skip-fence", "tools")
+                            .assertSuccess()
+                            .standardOutput())
+                    .contains("The old cluster can land in queue tools");
+        }
     }
 
     private static long readFenceEpoch(Mirror mirror) throws IOException {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param fileNames the archive's other entries, in order
  * @param repositoryKey the {@linkplain RepositoryUrls#computeKey key} of the cluster's own repository. It is null without
  *     one, and before release 0.6
+ * @param coordinatorUrls the HTTP URLs of the cluster that wrote the backup; null before release 0.7
  */
 public record BackupMetadata(
         int formatVersion,
@@ -21,7 +22,8 @@ public record BackupMetadata(
         int pendingChangeCount,
         long finalChangeCount,
         List<String> fileNames,
-        @Nullable String repositoryKey) {
+        @Nullable String repositoryKey,
+        @Nullable List<String> coordinatorUrls) {
     static final int FORMAT_VERSION = 1;
 
     static @Nullable String computeRepositoryKey(CoordinatorConfig config) {

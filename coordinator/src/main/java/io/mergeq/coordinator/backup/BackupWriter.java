@@ -44,7 +44,10 @@ public final class BackupWriter {
                             snapshot.getPendingChangeCount(),
                             snapshot.getFinalChangeCount(),
                             fileNames,
-                            BackupMetadata.computeRepositoryKey(config)),
+                            BackupMetadata.computeRepositoryKey(config),
+                            config.peers().stream()
+                                    .map(peer -> config.getHttpUrl(peer).toString())
+                                    .toList()),
                     directory.path(),
                     outputOpener.openOutput());
         } finally {

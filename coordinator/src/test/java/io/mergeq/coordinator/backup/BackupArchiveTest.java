@@ -44,7 +44,7 @@ class BackupArchiveTest {
     }
 
     private static BackupMetadata createMetadata(int version, String fileName) {
-        return new BackupMetadata(version, "cluster", 1_000, 2, 3, List.of(fileName), null);
+        return new BackupMetadata(version, "cluster", 1_000, 2, 3, List.of(fileName), null, null);
     }
 
     private byte[] createArchive(BackupMetadata metadata) throws IOException {
