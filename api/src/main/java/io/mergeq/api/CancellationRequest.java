@@ -12,6 +12,7 @@ public record CancellationRequest(List<String> changes) {
     /** One result for each change of the request. */
     public record Response(List<Result> results) {}
 
-    /** {@code error} is absent if the change is cancelled. */
-    public record Result(String id, @Nullable ApiError error) {}
+    /** {@code error} is absent if the change is cancelled. See {@link ChangeDetail} for {@code labelPending}. */
+    public record Result(
+            String id, @Nullable ApiError error, @Nullable Boolean labelPending) {}
 }

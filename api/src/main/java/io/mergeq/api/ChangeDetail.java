@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param builds the retained builds in funding order; for a final change, as they were when it became final
  * @param verdict absent while the change is pending
  * @param qualifiedAtMs when its latency started, if it waited for its target analysis or is a pull request; otherwise {@code acceptedAtMs} applies
+ * @param labelPending true in the answer to a cancellation until the pull request is seen without its label; otherwise absent. A restore
+ *     from an earlier backup would queue it again until then. Repeat the request to check
  */
 public record ChangeDetail(
         String id,
@@ -38,8 +40,17 @@ public record ChangeDetail(
         int dependencyCount,
         List<String> dependencies,
         List<BuildDetail> builds,
-        @Nullable VerdictDetail verdict) {
+        @Nullable VerdictDetail verdict,
+        @Nullable Boolean labelPending) {
     public ChangeDetail withBuilds(List<BuildDetail> newBuilds) {
+        return copyDetail(newBuilds, labelPending);
+    }
+
+    public ChangeDetail withLabelPending(boolean isPending) {
+        return copyDetail(builds, isPending ? true : null);
+    }
+
+    private ChangeDetail copyDetail(List<BuildDetail> newBuilds, @Nullable Boolean newLabelPending) {
         return new ChangeDetail(
                 id,
                 queue,
@@ -61,7 +72,8 @@ public record ChangeDetail(
                 dependencyCount,
                 dependencies,
                 newBuilds,
-                verdict);
+                verdict,
+                newLabelPending);
     }
 
     /** Returns the time from which its latency counts. */

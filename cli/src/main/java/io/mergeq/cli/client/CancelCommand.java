@@ -1,8 +1,12 @@
 package io.mergeq.cli.client;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.CancellationRequest;
+import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeFilter;
 import io.mergeq.api.ChangePage;
 import io.mergeq.api.ChangeState;
@@ -15,8 +19,11 @@ import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.QueueSelectionOptions;
 import io.mergeq.cli.TerminalText;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,6 +38,9 @@ public final class CancelCommand implements Callable<Integer> {
     private static final int BATCH_SIZE = 200;
 
     private static final int MAX_LISTED_AUTHORS = 10;
+    private static final int MAX_LISTED_CHANGES = 10;
+    private static final Duration LABEL_POLL_INTERVAL = Duration.ofMillis(300);
+    private static final Duration LABEL_TIMEOUT = Duration.ofSeconds(5);
 
     @Parameters(arity = "0..1", paramLabel = "ID", description = "The change to cancel.")
     private @Nullable String id;
@@ -59,8 +69,37 @@ public final class CancelCommand implements Callable<Integer> {
         if (id == null) {
             return cancelChanges(client, listPendingChanges(client));
         }
-        new ChangePrinter(output, Clock.systemUTC()).printVerdict(client.cancelChange(id));
+        ChangeDetail change = client.cancelChange(id);
+        List<String> labelledIds =
+                awaitLabelRemoval(client, change.labelPending() == null ? List.of() : List.of(change.id()));
+        new ChangePrinter(output, Clock.systemUTC()).printVerdict(change.withLabelPending(!labelledIds.isEmpty()));
         return ExitStatus.SUCCESS;
+    }
+
+    /** Repeats the cancellations of {@code ids} until their pull requests lack the label. It reports and returns those that keep it. */
+    private List<String> awaitLabelRemoval(QueueClient client, List<String> ids) {
+        Set<String> labelledIds = new LinkedHashSet<>(ids);
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        try {
+            while (!labelledIds.isEmpty() && stopwatch.elapsed().compareTo(LABEL_TIMEOUT) < 0) {
+                Uninterruptibles.sleepUninterruptibly(LABEL_POLL_INTERVAL);
+                client.cancelChanges(labelledIds.stream().limit(BATCH_SIZE).toList()).results().stream()
+                        .filter(result -> result.error() == null && result.labelPending() == null)
+                        .forEach(result -> labelledIds.remove(result.id()));
+            }
+        } catch (ApiException e) {
+            output.getErrorWriter().println(TerminalText.sanitizeText("Cannot check the labels: " + e.getMessage()));
+        }
+        if (!labelledIds.isEmpty()) {
+            output.getErrorWriter()
+                    .println(
+                            TerminalText.sanitizeText(
+                                    "The cancellation of "
+                                            + TerminalText.formatList(List.copyOf(labelledIds), MAX_LISTED_CHANGES)
+                                            + " is incomplete, because the pull request may still have its label. mergeq keeps trying to remove it; until then,"
+                                            + " a restore from a backup would queue it again. Remove the label yourself, or repeat this command to check."));
+        }
+        return List.copyOf(labelledIds);
     }
 
     private List<ChangeSummary> listPendingChanges(QueueClient client) {
@@ -90,6 +129,14 @@ public final class CancelCommand implements Callable<Integer> {
                 Lists.partition(Lists.reverse(Lists.transform(changes, ChangeSummary::id)), BATCH_SIZE)) {
             results.addAll(client.cancelChanges(ids).results());
         }
+        Set<String> labelledIds = Set.copyOf(awaitLabelRemoval(
+                client,
+                results.stream()
+                        .filter(result -> result.labelPending() != null)
+                        .map(CancellationRequest.Result::id)
+                        .toList()));
+        results.replaceAll(result -> new CancellationRequest.Result(
+                result.id(), result.error(), labelledIds.contains(result.id()) ? true : null));
         output.printResponse(new CancellationRequest.Response(results), writer -> {
             if (results.isEmpty()) {
                 writer.println("No pending change has this author.");

@@ -76,6 +76,24 @@ class ReconcilerTest {
     }
 
     @Test
+    void cancellationIsIncompleteUntilTheHostShowsThePullRequestWithoutItsLabel() {
+        LabelRemovalCheck check =
+                new LabelRemovalCheck(new RepositoryQueues.Destination(host, queue, reader), Runnable::run);
+        queue.resolveChange(FIRST, new Verdict.Cancelled("mei"));
+        List<QueueEntry> entries = List.of(queue.entriesById.get(FIRST));
+        check.findLabelledChanges(entries);
+        assertThat(check.findLabelledChanges(entries)).containsExactly(FIRST);
+
+        reconcileAfterFailover(1);
+        host.available = false;
+        check.findLabelledChanges(entries);
+        host.available = true;
+        assertThat(check.findLabelledChanges(entries)).containsExactly(FIRST);
+
+        assertThat(check.findLabelledChanges(entries)).isEmpty();
+    }
+
+    @Test
     void disconnectionEndsThePendingStatus() {
         PendingStatuses.cancelAll(host);
 

@@ -2,10 +2,17 @@ package io.mergeq.coordinator.http;
 
 import com.google.common.collect.Streams;
 import io.mergeq.api.ApiError;
+import io.mergeq.api.ApiException;
 import io.mergeq.api.CancellationRequest;
 import io.mergeq.api.ChangeDetail;
+import io.mergeq.codehost.reconciler.QueueEntry;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.coordinator.auth.RepositoryRights.Level;
+import io.mergeq.coordinator.pullrequests.PullRequestService;
+import io.mergeq.coordinator.pullrequests.QueueEntries;
+import io.mergeq.coordinator.queues.QueueDirectory;
+import io.mergeq.coordinator.queues.QueueServices;
 import io.mergeq.coordinator.reporting.ChangeExplainer;
 import io.mergeq.coordinator.reporting.ChangeMapper;
 import io.mergeq.coordinator.reporting.ChangeReader;
@@ -15,6 +22,7 @@ import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.Verdict;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +35,11 @@ import java.util.stream.Stream;
 
 /** Reads and explains one change, and cancels changes. */
 record ChangeRoutes(
-        QueueAccess access, ReadExecutor reads, EventWatcher watcher, QueueCache<QueueReporters> reporters) {
+        QueueAccess access,
+        QueueDirectory queues,
+        ReadExecutor reads,
+        EventWatcher watcher,
+        QueueCache<QueueReporters> reporters) {
     void registerRoutes(ApiRouter router) {
         var explanations = reads.batchGroupedReads("explain", ChangeExplainer::explainChanges);
         router.addRead(
@@ -74,7 +86,9 @@ record ChangeRoutes(
             } else if (!(access.findVerdictInRemovedQueue(call, id).orElseThrow() instanceof Verdict.Cancelled)) {
                 throw QueueAccess.createFinalError(id);
             }
-            return ChangeReader.ofStateThread(queue.service()).readChange(id);
+            ChangeDetail change = ChangeReader.ofStateThread(queue.service()).readChange(id);
+            return change.withLabelPending(
+                    !findLabelledChanges(queue, List.of(id)).isEmpty());
         });
     }
 
@@ -99,9 +113,31 @@ record ChangeRoutes(
                 }
             });
         }
+        Set<ChangeId> labelledIds = new HashSet<>();
+        idsByQueue.forEach((queue, queueIds) -> labelledIds.addAll(findLabelledChanges(
+                queue, queueIds.stream().filter(id -> !errors.containsKey(id)).toList())));
         return new CancellationRequest.Response(ids.stream()
-                .map(id -> new CancellationRequest.Result(id.value(), errors.get(id)))
+                .map(id -> new CancellationRequest.Result(
+                        id.value(), errors.get(id), labelledIds.contains(id) ? true : null))
                 .toList());
+    }
+
+    /** See {@link PullRequestService#findLabelledChanges}. The cancellations have taken effect, so no error of the services may fail the request. */
+    private List<ChangeId> findLabelledChanges(QueueAccess.Grant queue, List<ChangeId> cancelledIds) {
+        if (queue.isRemoved() || queues.listCodeHosts().isEmpty()) {
+            return List.of();
+        }
+        List<QueueEntry> entries = new QueueEntries(queue.service()).findFinalEntries(cancelledIds);
+        try {
+            return entries.isEmpty()
+                    ? List.of()
+                    : queues.findServices(queue.getName())
+                            .flatMap(QueueServices::getPullRequests)
+                            .map(pullRequests -> pullRequests.findLabelledChanges(entries))
+                            .orElse(List.of());
+        } catch (ApiException | ServiceUnavailableException e) {
+            return entries.stream().map(QueueEntry::id).toList();
+        }
     }
 
     private static List<Command> createCancellations(ApiCall call, QueueAccess.Grant queue, List<ChangeId> ids) {

@@ -182,7 +182,7 @@ public final class HttpServer implements AutoCloseable {
 
         SlotTimeSums slotTimes = new SlotTimeSums();
         var reporters = new QueueCache<>(service, queue -> QueueReporters.create(queue, health, slotTimes, clock));
-        new ChangeRoutes(access, reads, watcher, reporters).registerRoutes(router);
+        new ChangeRoutes(access, queues, reads, watcher, reporters).registerRoutes(router);
         new ChangeListRoutes(service, access).registerRoutes(router);
         new ChangeSearchRoutes(access, reads, reporters, clock).registerRoutes(router);
         logRoutes.registerRoutes(router);

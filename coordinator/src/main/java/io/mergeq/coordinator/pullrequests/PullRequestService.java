@@ -5,10 +5,12 @@ import com.google.common.collect.Lists;
 import io.mergeq.api.HealthProblem;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
+import io.mergeq.codehost.reconciler.LabelRemovalCheck;
 import io.mergeq.codehost.reconciler.PreLandingReview;
 import io.mergeq.codehost.reconciler.PullRequestQueue;
 import io.mergeq.codehost.reconciler.PullRequestReader;
 import io.mergeq.codehost.reconciler.PullRequestRepository;
+import io.mergeq.codehost.reconciler.QueueEntry;
 import io.mergeq.codehost.reconciler.ReconcilerLoop;
 import io.mergeq.codehost.reconciler.RepositoryQueues;
 import io.mergeq.codehost.reconciler.RevertPullRequests;
@@ -32,6 +34,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -48,6 +51,7 @@ public final class PullRequestService implements LandingCheck {
     private final WriteGate gate;
     private final RepositoryQueues.Destination destination;
     private final PreLandingReview review;
+    private final LabelRemovalCheck labelRemovals;
 
     /**
      * What a queue has from its repository.
@@ -71,7 +75,8 @@ public final class PullRequestService implements LandingCheck {
             BranchService branches,
             BuildLogReader logs,
             ClusterHealth health,
-            WriteGate gate) {
+            WriteGate gate,
+            Executor readExecutor) {
         this.config =
                 coordinator.repository().flatMap(RepositoryConfig::codeHost).orElseThrow();
         this.gate = gate;
@@ -87,6 +92,7 @@ public final class PullRequestService implements LandingCheck {
                 repository.queueBranches());
         this.destination = new RepositoryQueues.Destination(
                 repository.host(), queue, repository.reader().forHost(repository.host()));
+        this.labelRemovals = new LabelRemovalCheck(destination, readExecutor);
         this.review = new PreLandingReview(repository.host(), destination.reader(), queue);
         health.addCheck(
                 HealthProblem.Kind.CODE_HOST_UNAVAILABLE,
@@ -104,6 +110,11 @@ public final class PullRequestService implements LandingCheck {
 
     public RepositoryQueues.Destination getDestination() {
         return destination;
+    }
+
+    /** See {@link LabelRemovalCheck#findLabelledChanges}. */
+    public List<ChangeId> findLabelledChanges(List<QueueEntry> cancelled) {
+        return labelRemovals.findLabelledChanges(cancelled);
     }
 
     public RevertPullRequests getReverts() {

@@ -22,6 +22,13 @@ public record QueueEntries(QueueService service) {
                 .flatMap(submission -> findFinalEntry(id).or(() -> createEntry(submission, null)));
     }
 
+    /** Returns the entries of those of {@code ids} that are final pull requests. */
+    public List<QueueEntry> findFinalEntries(List<ChangeId> ids) {
+        // The local history then has every verdict that was committed before this call.
+        service.readState(QueueView::getTimeMs).join();
+        return ids.stream().flatMap(id -> findFinalEntry(id).stream()).toList();
+    }
+
     public List<QueueEntry> listPendingEntries() {
         return service.readSubmissions(view -> view.readSubmissionLog(null)).join().requireSubmissions().stream()
                 .flatMap(submission -> createEntry(submission, null).stream())

@@ -203,7 +203,8 @@ public record ChangeMapper(int maxListLength) {
                 summary.dependencyCount(),
                 dependencies,
                 builds,
-                verdict);
+                verdict,
+                /* labelPending= */ null);
     }
 
     /** {@code urlsByRun} has the pages of the unfinished runs on the team's CI, which {@code build} lacks. */
