@@ -24,7 +24,15 @@ public final class RollbackCheck {
                                         ? "the git remote has moved back"
                                         : "the git remote's default branch is now " + rollback.newBranch())
                                 + ": it is at " + rollback.remoteCommit() + " instead of " + mainline.getCommit() + "; "
-                                + describeRemedy(rollback, command) + describeLoss(rollback));
+                                + describeRemedy(rollback, command) + describeLoss(rollback)
+                                + describeGain(rollback, mainline));
+    }
+
+    private static String describeGain(MainlineRollback rollback, MainlineView mainline) {
+        return rollback.countLostChanges() > 0 || rollback.newBranch() != null
+                ? ""
+                : ". If the remote has gained commits instead, such as those of an abandoned landing, force-push "
+                        + mainline.getCommit() + " to remove them";
     }
 
     private static String describeDeletedBranch(MainlineRollback rollback, String command) {

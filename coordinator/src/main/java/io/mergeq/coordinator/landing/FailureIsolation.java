@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,9 @@ public final class FailureIsolation {
     /** From then on each retry may block the lander for 10 minutes, so retries are spaced by this much while others land. */
     private static final Duration RESOURCE_RETRY_INTERVAL = Duration.ofHours(1);
 
+    /** A hook that declines a whole type of file for this long has a new rule, and no outage of a scanner. */
+    private static final Duration MAX_SCANNER_OUTAGE = Duration.ofHours(1);
+
     /** A rate limit may decline one push and accept the next. */
     private static final int LANDINGS_AGAINST_OUTAGE = 3;
 
@@ -89,6 +93,9 @@ public final class FailureIsolation {
         private @Nullable Instant requeuedFor;
         /** The start of the current series of resource errors. */
         private @Nullable Instant resourceErrorsSince;
+
+        /** When the verdict was first postponed, because the hook's scanner may be down. */
+        private @Nullable Instant postponedSince;
 
         boolean hasLastingResourceError() {
             return resourceErrorsSince != null
@@ -138,7 +145,7 @@ public final class FailureIsolation {
      */
     boolean tryRequeue(ChangeId change, boolean isInconclusive, Blocking blocking, Instant now) {
         Attempts attempts = Objects.requireNonNull(isolatedChanges.get(change));
-        if (!isInconclusive || attempts.failureCount > 0) {
+        if (attempts.postponedSince == null && (!isInconclusive || attempts.failureCount > 0)) {
             attempts.inconclusiveSince = null;
             return false;
         }
@@ -212,6 +219,17 @@ public final class FailureIsolation {
                 && (evidence == Evidence.DECLINED
                         || Duration.between(attempts.firstEvidenceAt, now).compareTo(attempts.confirmationInterval)
                                 >= 0);
+    }
+
+    /** Returns whether the failure of {@code change}, which {@link #recordFailure} has confirmed, waits for the end of a possible outage. */
+    boolean tryPostponeVerdict(ChangeId change, BooleanSupplier suggestsOutage, Instant now) {
+        Attempts attempts = Objects.requireNonNull(isolatedChanges.get(change));
+        Instant since = Objects.requireNonNullElse(attempts.postponedSince, now);
+        if (Duration.between(since, now).compareTo(MAX_SCANNER_OUTAGE) >= 0 || !suggestsOutage.getAsBoolean()) {
+            return false;
+        }
+        attempts.postponedSince = since;
+        return true;
     }
 
     boolean isIsolated(ChangeId change) {

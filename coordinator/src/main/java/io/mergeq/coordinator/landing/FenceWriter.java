@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.landing;
 
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Queues;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.model.LandingIntent;
 import io.mergeq.core.model.QueueSettings;
@@ -12,6 +14,7 @@ import io.mergeq.git.landing.IntentRemote;
 import io.mergeq.git.landing.RemoteRefs;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * same read shows the recorded tip, because a new position on a remote that has moved back would hide that move. Not thread-safe.
  */
 final class FenceWriter {
+    private static final int MAX_ABANDONED_FENCE_COUNT = 100;
+
     private final LandingQueue queue;
     private final LandingRepository repository;
     private final LandingGuard guard;
@@ -27,7 +32,11 @@ final class FenceWriter {
     private final Runnable pushListener;
 
     /** The position at which this process has last compared the fence with the log. */
-    private long checkedPosition = -1;
+    private volatile long checkedPosition = -1;
+
+    /** The values of the fence with which the late push of an abandoned intent would succeed. */
+    private final Queue<String> abandonedFences =
+            Queues.synchronizedQueue(EvictingQueue.create(MAX_ABANDONED_FENCE_COUNT));
 
     /** {@code pushListener} runs after each push of the fence alone. */
     FenceWriter(
@@ -137,6 +146,19 @@ final class FenceWriter {
         }
         checkedPosition = state.position();
         return false;
+    }
+
+    void recordAbandonment(LandingIntent intent) {
+        abandonedFences.add(intent.expectedFence());
+    }
+
+    /** Makes a new fence due, and returns true, if the remote has moved back to one that an abandoned intent expects. Any thread may call it. */
+    boolean observeFence(String fence) {
+        boolean isOutdated = abandonedFences.contains(fence);
+        if (isOutdated) {
+            checkedPosition = -1;
+        }
+        return isOutdated;
     }
 
     /** Spares {@link #advanceFence} a read after the push of {@code intent}. */

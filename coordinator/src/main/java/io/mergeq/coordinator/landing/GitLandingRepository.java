@@ -4,6 +4,7 @@ import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.CiChecks;
 import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.MainlineUpdate;
 import io.mergeq.core.model.RequiredJob;
 import io.mergeq.core.model.Submission;
 import io.mergeq.git.ApplyResult;
@@ -162,6 +163,14 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
     }
 
     @Override
+    public boolean suggestsScannerOutage(LandingIntent intent, List<Submission> otherChanges) throws GitException {
+        return hookCheck.suggestsScannerOutage(
+                intent,
+                pusher.readRefs().branchRef(),
+                createProbes(intent.baseCommit(), otherChanges, intent.commitTimeS()));
+    }
+
+    @Override
     public Optional<ChangeId> findDeclinedMember(LandingIntent intent, List<Submission> changes) throws GitException {
         return hookCheck
                 .findDeclinedIndex(
@@ -198,7 +207,20 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
 
     @Override
     public UpdateFactory inspectUpdate(String oldCommit, String tip, List<Submission> submissions) throws GitException {
-        return inspector.inspectUpdate(oldCommit, tip, submissions, options.commits())::createUpdate;
+        MainlineInspector.Inspection inspection =
+                inspector.inspectUpdate(oldCommit, tip, submissions, options.commits());
+        return new UpdateFactory() {
+            @Override
+            public MainlineUpdate createUpdate(List<Submission> undecided, Set<ChangeId> rewriteConflicts)
+                    throws GitException {
+                return inspection.createUpdate(undecided, rewriteConflicts);
+            }
+
+            @Override
+            public List<AcceptedBranch> rebaseChanges(List<Submission> undecided) throws GitException {
+                return inspection.rebaseChanges(undecided);
+            }
+        };
     }
 
     @Override

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -161,6 +162,11 @@ public final class Lander {
     void requestFetch() {
         fetchesOnlyOnRequest = true;
         isFetchRequested.set(true);
+    }
+
+    /** Takes the value of the fence from a listing. Returns whether the next step must replace it. Any thread may call it. */
+    boolean observeFence(String fence) {
+        return fences.observeFence(fence);
     }
 
     /**
@@ -332,7 +338,7 @@ public final class Lander {
         } catch (GitException | RuntimeException | StackOverflowError e) {
             String message = "its commit could not be created: " + LandingDiagnosis.describeError(e);
             Evidence evidence = diagnosis.diagnosePreparation(tip, LandingUnit.listIds(units), commitTimeS, e);
-            return handleFailure(state, units, message, evidence, evidence == Evidence.RESOURCE_ERROR);
+            return handleFailure(state, units, message, evidence, evidence == Evidence.RESOURCE_ERROR, () -> false);
         }
         if (!members.isEmpty()) {
             checkedIntent = fences.createIntent(state, tip, listing, commitTimeS, members)
@@ -361,12 +367,22 @@ public final class Lander {
                 .isEmpty();
     }
 
-    /** {@code isInconclusive} tells whether no probe reached the step that failed. */
+    /**
+     * @param isInconclusive whether no probe reached the step that failed
+     * @param suggestsOutage runs the last probes before a single change fails
+     */
     private StepResult handleFailure(
-            LandingState state, List<LandingUnit> units, String message, Evidence evidence, boolean isInconclusive) {
+            LandingState state,
+            List<LandingUnit> units,
+            String message,
+            Evidence evidence,
+            boolean isInconclusive,
+            BooleanSupplier suggestsOutage) {
         LandingUnit unit = units.get(0);
         String tip = Objects.requireNonNull(state.commit());
-        if (isolation.recordFailure(LandingUnit.listIds(units), message, evidence, clock.instant())) {
+        if (isolation.recordFailure(LandingUnit.listIds(units), message, evidence, clock.instant())
+                && (unit.group() != null
+                        || !isolation.tryPostponeVerdict(unit.getId(), suggestsOutage, clock.instant()))) {
             if (unit.group() == null) {
                 selector.rejectChange(unit.getId(), tip, FailureReason.PUSH_REJECTED, message);
             } else {
@@ -442,6 +458,7 @@ public final class Lander {
             fences.recordLanding(intent);
             return StepResult.RESOLVED;
         }
+        fences.recordAbandonment(intent);
         queue.executeCommand(new MainlineCommand.AbandonLanding(intent.id(), outcome.message()));
         if (outcome.kind() == IntentOutcome.Kind.ABANDONED) {
             reportRemoteError(state, isolation.describeProblem());
@@ -450,7 +467,13 @@ public final class Lander {
         Evidence evidence = diagnosis.diagnosePush(intent, changes, outcome);
         boolean isInconclusive =
                 outcome.kind() == IntentOutcome.Kind.INCONCLUSIVE || evidence == Evidence.RESOURCE_ERROR;
-        return handleFailure(state, state.units(), outcome.message(), evidence, isInconclusive);
+        return handleFailure(
+                state,
+                state.units(),
+                outcome.message(),
+                evidence,
+                isInconclusive,
+                () -> !isInconclusive && diagnosis.suggestsScannerOutage(intent));
     }
 
     private void requestDueRecheck(@Nullable MainlineBreakage breakage) {

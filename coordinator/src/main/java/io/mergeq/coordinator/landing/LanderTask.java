@@ -47,6 +47,15 @@ public final class LanderTask {
         nextEvent.complete(null);
     }
 
+    /** See {@link Lander#observeFence}. */
+    public boolean observeFence(String fence) {
+        boolean isOutdated = lander.observeFence(fence);
+        if (isOutdated) {
+            nextEvent.complete(null);
+        }
+        return isOutdated;
+    }
+
     private long abandonPausedPush() {
         try {
             lander.abandonPausedPush();

@@ -54,6 +54,17 @@ record LandingDiagnosis(LandingQueue queue, LandingRepository repository, Failur
         return outcome.suggestsOutage() ? Evidence.OUTAGE : Evidence.NONE;
     }
 
+    /** Precedes the failure of the only member of {@code intent}, which a hook has declined. A probe that fails decides nothing. */
+    boolean suggestsScannerOutage(LandingIntent intent) {
+        try {
+            return repository.suggestsScannerOutage(
+                    intent, readProbeChanges(intent.getChanges().get(0)));
+        } catch (GitException | RuntimeException e) {
+            LOGGER.warn("The probes for {} failed: {}", intent.getChanges(), describeError(e));
+            return true;
+        }
+    }
+
     /** Returns whether the change {@code id} blocks one that has no pending stack parent, and for which landing is not paused. */
     Blocking findBlocking(ChangeId id) {
         return queue.readState((view, submissions) -> {

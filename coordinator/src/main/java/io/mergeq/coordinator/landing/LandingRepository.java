@@ -26,6 +26,11 @@ public interface LandingRepository {
     interface UpdateFactory {
         /** See {@link MainlineInspector.Inspection#createUpdate}. */
         MainlineUpdate createUpdate(List<Submission> submissions, Set<ChangeId> rewriteConflicts) throws GitException;
+
+        /** See {@link MainlineInspector.Inspection#rebaseChanges}. */
+        default List<AcceptedBranch> rebaseChanges(List<Submission> submissions) throws GitException {
+            return List.of();
+        }
     }
 
     /** Returns the tip of the remote's default branch. */
@@ -94,6 +99,11 @@ public interface LandingRepository {
 
     /** Returns whether the remote declines the abandoned {@code intent}, but would accept one of {@code otherChanges}. */
     default boolean isDeclinedUnlike(LandingIntent intent, List<Submission> otherChanges) throws GitException {
+        return false;
+    }
+
+    /** See {@link io.mergeq.git.landing.HookCheck#suggestsScannerOutage}. */
+    default boolean suggestsScannerOutage(LandingIntent intent, List<Submission> otherChanges) throws GitException {
         return false;
     }
 

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param paused whether landing is paused for a member of {@code intent}
  * @param units the members of {@code intent}, or without one the units that can land now, after those of {@link Requeues#returningIds}
+ * @param hasChanges see {@link FenceRefresher#coversChanges}
  * @param rewriteConflicts the changes that are held for {@link HoldReason#REWRITE_CONFLICT}
  */
 record LandingState(
@@ -107,7 +108,7 @@ record LandingState(
                 queue.getControls().fenceEpoch(),
                 mainline.getPosition(),
                 mainline.getFencePosition(),
-                queue.getNextSequence() > 0,
+                FenceRefresher.coversChanges(queue),
                 queue.getFinalCount(FinalState.LANDED) > 0,
                 mainline.getRollbacks().openRollback());
     }

@@ -7,6 +7,7 @@ import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.LandingIntent;
 import io.mergeq.core.model.MainlineUpdate;
 import io.mergeq.core.model.RequiredJob;
+import io.mergeq.core.model.RulesVersion;
 import io.mergeq.core.model.Submission;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
@@ -15,6 +16,7 @@ import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.JobFile;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
+import io.mergeq.git.submission.AcceptedBranch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -125,7 +127,7 @@ public final class MainlineRecorder {
     private RollbackDetector.Result recordTip(LandingState state, String tip) throws GitException {
         String oldCommit = state.commit();
         if (oldCommit == null) {
-            commitUpdate(new MainlineUpdate(null, tip, false, List.of(), false, List.of(), List.of()), 0);
+            commitUpdate(new MainlineUpdate(null, tip, false, List.of(), false, List.of(), List.of()), 0, List.of());
             return RollbackDetector.Result.CURRENT;
         }
         guard.checkMove(oldCommit, tip);
@@ -164,7 +166,10 @@ public final class MainlineRecorder {
             if (!oldCommit.equals(changes.mainlineCommit())
                     || commitUpdate(
                             inspection.createUpdate(changes.submissions(), state.rewriteConflicts()),
-                            changes.nextSequence())) {
+                            changes.nextSequence(),
+                            state.rulesVersion() >= RulesVersion.V6
+                                    ? inspection.rebaseChanges(changes.submissions())
+                                    : List.of())) {
                 return;
             }
         }
@@ -225,14 +230,25 @@ public final class MainlineRecorder {
         queue.executeCommands(commands);
     }
 
-    private boolean commitUpdate(MainlineUpdate update, long expectedSequence) {
-        boolean accepted = queue.executeCommand(
-                new MainlineCommand.UpdateMainline(update, expectedSequence, /* landsWithoutBuild= */ true));
+    /** The same log entry replaces the diffs of the {@code rebased} changes, so that none is built with a part that has landed. */
+    private boolean commitUpdate(MainlineUpdate update, long expectedSequence, List<AcceptedBranch> rebased) {
+        List<MainlineCommand> commands = new ArrayList<>();
+        commands.add(new MainlineCommand.UpdateMainline(update, expectedSequence, /* landsWithoutBuild= */ true));
+        rebased.forEach(change -> commands.add(
+                new MainlineCommand.RebaseAfterUpdate(change.getId(), update.commit(), change.toPayload())));
+        boolean accepted = rebased.isEmpty() ? queue.executeCommand(commands.get(0)) : commitRebases(commands, update);
         if (accepted) {
             LOGGER.info("The mainline {} {}", update.rewritten() ? "was rewritten to" : "is at", update.commit());
             inspectedCommit = update.commit();
         }
         return accepted;
+    }
+
+    /** Commits {@code commands}, and returns whether the queue is then at the commit of {@code update}. */
+    private boolean commitRebases(List<MainlineCommand> commands, MainlineUpdate update) {
+        queue.executeCommands(commands);
+        return queue.readState(
+                (view, submissions) -> update.commit().equals(view.getMainline().getCommit()));
     }
 
     private record UndecidedChanges(

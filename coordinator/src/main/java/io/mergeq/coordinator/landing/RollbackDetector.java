@@ -56,7 +56,8 @@ record RollbackDetector(LandingQueue queue, LandingRepository repository, Landin
         boolean isRolledBack = newBranch != null
                 || (rollback != null
                         && (!isFastForward || rollback.remoteCommit().equals(tip)))
-                || isFenceBehindLog(state, fence, oldCommit, tip, isFastForward);
+                || isFenceBehindLog(state, fence, oldCommit, tip, isFastForward)
+                || (isFastForward && hasAbandonedLanding(state, fence, oldCommit, tip));
         if (!isRolledBack && isFastForward && rollback == null) {
             return Result.CURRENT;
         }
@@ -117,6 +118,24 @@ record RollbackDetector(LandingQueue queue, LandingRepository repository, Landin
         // An operator confirms a replaced history by pushing any commit to the fence.
         boolean isOperatorFence = fence.owner() == null && !fence.commit().isEmpty();
         return !isOperatorFence || (history.tryFetchCommit(oldCommit) && history.sharesHistory(tip, oldCommit));
+    }
+
+    /**
+     * Returns whether the move to {@code tip} has the commits of an intent that the log has abandoned. The push of a paused leader
+     * succeeds if the remote has lost that abandonment. Its fence has a position that the log has too, but a tip that the log lacks.
+     */
+    private boolean hasAbandonedLanding(LandingState state, Fence fence, String oldCommit, String tip)
+            throws GitException {
+        String fenceTip = fence.tip();
+        RemoteHistory history = repository.getHistory();
+        return fenceTip != null
+                && state.fenceEpoch() == state.epoch()
+                && fence.position() > 0
+                && (fence.position() == state.position()
+                        || (fence.position() > state.fencePosition() && fence.position() < state.position()))
+                && !fenceTip.equals(oldCommit)
+                && history.reachesCommit(tip, fenceTip)
+                && !history.reachesCommit(oldCommit, fenceTip);
     }
 
     private void openRollback(String oldCommit, String tip, @Nullable String newBranch) throws GitException {

@@ -151,9 +151,10 @@ final class ManagedQueue {
         }
         boolean isActive = System.nanoTime() - activeUntilNs.get() < 0;
         boolean isDefault = current.name().equals(QueueName.DEFAULT);
-        // Only the default queue's fence covers the controls, so a pause of all queues wakes no other.
-        long sequence =
-                node.cluster().getLastEventSequence(current.name()) + (isDefault ? current.controlVersion() : 0);
+        // The default queue's fence covers the controls and all queues, so a pause of all queues wakes no other.
+        long sequence = isDefault
+                ? node.cluster().getHistory().getLastEventSequence() + current.controlVersion()
+                : node.cluster().getLastEventSequence(current.name());
         // A new leader repeats the wait for the fence that its predecessor had begun.
         if ((isActive || isBusy || isDefault) && (sequence != eventSequence || (isLeader && !wasLeader))) {
             extendActivity(FenceMonitor.MAX_REFRESH_DELAY);
@@ -187,6 +188,12 @@ final class ManagedQueue {
             isStartRequested = true;
             extendActivity(SHORT_ACTIVITY);
             findStartedServices().ifPresent(QueueServices::requestFetch);
+        }
+        if (refs.isPresent()
+                && findStartedServices()
+                        .filter(started -> started.observeFence(refs.get().fence()))
+                        .isPresent()) {
+            extendActivity(SHORT_ACTIVITY);
         }
         if (refs.isPresent()
                 && !refs.get().fence().equals(listedFence)

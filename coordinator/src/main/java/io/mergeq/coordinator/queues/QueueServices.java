@@ -229,6 +229,11 @@ public final class QueueServices implements Closeable {
         watchedLander.ifPresent(LanderTask::requestFetch);
     }
 
+    /** See {@link LanderTask#observeFence}. */
+    boolean observeFence(String fenceCommit) {
+        return watchedLander.filter(lander -> lander.observeFence(fenceCommit)).isPresent();
+    }
+
     @Override
     public void close() throws IOException {
         service.revokeAccess();
@@ -353,7 +358,14 @@ public final class QueueServices implements Closeable {
         PullRequestRepository commits = new MirroredPullRequestRepository(service, mirror);
         StaleChangeCanceller.start(service, commits, codeHost.isPresent(), tasks);
         pullRequests = codeHost.map(host -> new PullRequestService(
-                getNodeConfig(), describeRepository(host, commits), service, branches, node.logs(), health, gate));
+                getNodeConfig(),
+                describeRepository(host, commits),
+                service,
+                branches,
+                node.logs(),
+                health,
+                gate,
+                managed.getRequestExecutor()));
         return new Lander(
                 landingQueue,
                 mirror,

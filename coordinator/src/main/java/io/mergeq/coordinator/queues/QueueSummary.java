@@ -2,6 +2,7 @@ package io.mergeq.coordinator.queues;
 
 import io.mergeq.config.LandingConfig;
 import io.mergeq.config.RepositoryConfig;
+import io.mergeq.coordinator.landing.FenceRefresher;
 import io.mergeq.core.model.CiLedger;
 import io.mergeq.core.model.FinalState;
 import io.mergeq.core.model.QueueName;
@@ -41,7 +42,7 @@ record QueueSummary(
         boolean hasRemoteError = mainline.getRemoteError() != null;
         boolean needsRemote = mainline.getCommit() == null
                 || queue.getControls().fenceEpoch() != queue.getCluster().getEpoch()
-                || (queue.getNextSequence() > 0 && mainline.getFencePosition() < mainline.getPosition());
+                || (FenceRefresher.coversChanges(queue) && mainline.getFencePosition() < mainline.getPosition());
         return new QueueSummary(
                 queue.getName(),
                 queue.getSettings(),

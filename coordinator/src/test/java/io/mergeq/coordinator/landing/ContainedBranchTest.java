@@ -206,6 +206,29 @@ class ContainedBranchTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+    void restoredContainerLandsItsRemainingDiff(boolean backupHasFix, boolean mergesCommits) throws IOException {
+        if (mergesCommits) {
+            history.enableMergeCommits();
+        }
+        history.pushCommit("main", "main", Map.of("x/edited", "0", "x/restored", "0"));
+        Map<String, String> rest = Map.of("x/restored", "0", "x/edited", "extended");
+        history.pushCommit("fix", "main", Map.of("x/edited", "fixed", "x/restored", "fixed"));
+        history.pushCommit("feature", "fix", rest);
+        submitBranches("feature");
+        LandingFixture.Backup backupWithoutFix = queue.createBackup();
+        submitBranches("fix");
+        LandingFixture.Backup backup = backupHasFix ? queue.createBackup() : backupWithoutFix;
+        queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("fix"), true, "ada"));
+        history.landBranch("fix");
+
+        backup.restoreQueue();
+
+        assertThat(history.landBranch("feature")).isEqualTo(rest);
+        assertThat(queue.remote.listLandedChangeIds()).containsExactly("fix", "feature");
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void containerDoesNotUndoRevertOfContainedChange(boolean mergesCommits) throws IOException {
         landFirstAheadOfContainer(mergesCommits);

@@ -394,7 +394,65 @@ class FailureIsolationTest {
         queue.assertLanded("valid");
     }
 
-    /** Expected to fail: the hook behaves exactly like a rule against the change's files. */
+    @ParameterizedTest
+    @CsvSource({"the scan has failed, false", "the scan has failed, true", "scanner: connection refused, true"})
+    void failsNoChangeWhileAHookDeclinesAFileTypeOfTheMainline(String message, boolean hasOtherChanges)
+            throws IOException {
+        installScannerOutage(message);
+        queue.submitChange("valid", "x/Main.java", "1");
+        queue.runBuilds("valid");
+        for (int index = 0; index < 4; index++) {
+            if (hasOtherChanges) {
+                queue.submitChange("notes" + index, "y/" + index + ".md", "1");
+                queue.runBuilds("notes" + index);
+            }
+            runSteps(6);
+            queue.advanceLanderClock(Duration.ofMinutes(10));
+        }
+        assertThat(queue.remote.listLandedChangeIds()).hasSize(hasOtherChanges ? 4 : 0);
+        assertThat(queue.getMainline().getRemoteError()).contains("change valid cannot land", message);
+
+        queue.remote.installHook("update", "");
+        queue.runLander();
+
+        assertThat(queue.remote.listLandedChangeIds()).endsWith("valid");
+    }
+
+    @Test
+    void landsADependentAndThenFailsAChangeWhoseFileTypeStaysDeclined() throws IOException {
+        installScannerOutage("Java is forbidden");
+        queue.submitChange("bad", "x/Main.java", "1");
+        queue.submitChange("dependent", "x/notes.md", "1");
+        queue.runBuilds("bad", "dependent");
+        runUntilRequeued("bad");
+        queue.runBuilds("dependent", "bad");
+        runSteps(10);
+        queue.assertLanded("dependent");
+        assertThat(queue.getChange("bad")).isNotNull();
+
+        queue.advanceLanderClock(Duration.ofHours(1));
+        queue.runLander();
+
+        queue.assertFailed("bad", FailureReason.PUSH_REJECTED, "Java is forbidden");
+    }
+
+    @Test
+    void failsAChangeAtOnceIfAHookAcceptsOtherFilesOfItsType() throws IOException {
+        queue.remote.pushToMainline(Map.of("x/Old.java", "1"));
+        queue.runLander();
+        queue.remote.installHook("update", """
+                [ $1 = refs/heads/main ] || exit 0
+                ! git grep --quiet password $3 -- '*.java' || { echo 'found a secret'; exit 1; }
+                """);
+        queue.submitChange("bad", "x/Main.java", "password");
+        queue.runBuilds("bad");
+
+        runSteps(8);
+
+        queue.assertFailed("bad", FailureReason.PUSH_REJECTED, "found a secret");
+    }
+
+    /** Expected to fail: the mainline has no file of this type, so the hook behaves exactly like a rule against it. */
     @Test
     void failsNoChangeWhileAHookAcceptsOnlyTheProbeThatItDoesNotScan() throws IOException {
         queue.remote.installHook("update", """
@@ -427,6 +485,16 @@ class FailureIsolationTest {
         queue.runBuilds("dependent");
         queue.runLander();
         queue.assertLanded("dependent");
+    }
+
+    /** Pushes a Java file to the mainline, and then declines every push that has another. */
+    private void installScannerOutage(String message) throws IOException {
+        queue.remote.pushToMainline(Map.of("x/Old.java", "1"));
+        queue.runLander();
+        queue.remote.installHook("update", """
+                [ $1 = refs/heads/main ] || exit 0
+                git diff --quiet $2 $3 -- '*.java' || { echo '%s'; exit 1; }
+                """.formatted(message));
     }
 
     private void submitPassedChanges() throws IOException {

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.model.ChangeId;
+import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.HoldReason;
 import io.mergeq.core.model.LandingIntent;
+import io.mergeq.core.model.Payload;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.QueueSettings;
+import io.mergeq.core.model.Submission;
 import io.mergeq.core.model.Verdict;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.FenceOwner;
@@ -211,6 +214,40 @@ class FenceGuardTest {
 
         assertThat(queue.runStep()).isEqualTo(Lander.StepResult.BACK_OFF);
         assertThat(queue.getMainline().getRemoteError()).contains("empty or old disks");
+    }
+
+    /** Every coordinator reads the default queue's fence at its start, but that of an idle further queue only once it has work. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void defaultFenceShowsTheLossOfARequestToAFurtherQueue(boolean isCancellation) throws IOException {
+        QueueName tools = new QueueName("tools");
+        ChangeId id = new ChangeId("lost");
+        Command submission = Command.InQueue.addressCommand(
+                tools,
+                new Command.SubmitChange(new Submission(
+                        new ChangeSpec(id, "ada", "", List.of("x"), 1, null),
+                        new Payload("test/1", "", List.of()),
+                        "ada",
+                        "")));
+        queue.executeWithoutLeader(
+                new Control.SetQueue(tools, QueueSettings.INITIAL.withMainline("tools", "main"), "admin"));
+        if (isCancellation) {
+            queue.executeWithoutLeader(submission);
+        }
+        FenceRefresher refresher = new FenceRefresher(queue, queue.getGuard());
+        runIntervals(refresher, 3);
+        LandingFixture.Backup oldDisks = queue.createBackup();
+        queue.executeWithoutLeader(
+                isCancellation
+                        ? Command.InQueue.addressCommand(tools, new Command.CancelChange(id, "ada", false))
+                        : submission);
+        runIntervals(refresher, 2);
+
+        oldDisks.revertDisks();
+        StaleStateCheck check = new StaleStateCheck();
+        check.compareState(queue.getGuard());
+
+        assertThatThrownBy(check::requireNoRefusal).hasMessageContaining("empty or old disks");
     }
 
     @Test

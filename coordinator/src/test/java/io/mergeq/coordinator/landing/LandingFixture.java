@@ -335,6 +335,10 @@ final class LandingFixture implements LandingQueue {
         return lander.runStep();
     }
 
+    void observeFence(String fence) {
+        lander.observeFence(fence);
+    }
+
     void abandonPausedPush() throws IOException {
         lander.abandonPausedPush();
     }

@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.ByteSource;
@@ -125,6 +126,60 @@ class RemoteRollbackTest {
         assertThatThrownBy(() -> assertThat(landedIds).doesNotContain("third"))
                 .as("expected to fail")
                 .isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void fenceThatHasMovedBackAloneIsReplacedBeforeAPausedLeaderResumes() throws IOException {
+        Runnable latePush = abandonIntentAndRollBack();
+
+        queue.observeFence(queue.remote.resolveRevision(queue.options.fenceRef()));
+        queue.runLander();
+        latePush.run();
+
+        assertThat(queue.remote.listLandedChangeIds()).containsExactly("first", "second");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsAfterAPausedLeaderHasLandedAnAbandonedIntent(boolean acceptsPush) throws IOException {
+        String recordedTip = queue.getMainline().getCommit();
+        abandonIntentAndRollBack().run();
+
+        queue.runLander();
+
+        assertThat(queue.getMainline().getCommit()).isEqualTo(recordedTip);
+        assertThat(RollbackCheck.findProblem(queue.getMainline(), QueueName.DEFAULT)
+                        .orElseThrow())
+                .contains("abandoned", "force-push " + recordedTip);
+        if (acceptsPush) {
+            decideRollback(Action.ACCEPT_LOSS);
+        } else {
+            queue.remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", recordedTip);
+        }
+        queue.runLander();
+        queue.runBuilds();
+        landChange("fourth");
+        assertThat(queue.remote.listLandedChangeIds())
+                .hasSize(acceptsPush ? 4 : 3)
+                .endsWith("fourth");
+    }
+
+    /** A new leader abandons an intent, its change is cancelled, and the remote loses the abandonment. Returns the old leader's push. */
+    private Runnable abandonIntentAndRollBack() throws IOException {
+        queue.submitChange("third", "y/third", "3");
+        queue.runBuilds("third");
+        queue.runStep();
+        LandingIntent intent = queue.getMainline().getIntent();
+        GitIntentRemote oldLeader = new GitIntentRemote(
+                Mirror.open(queue.getLeaderMirrorDirectory(), queue.remote.getUrl()), queue.options);
+        Path laterReplica = copyRemote();
+        queue.replaceLeader();
+        queue.runStep();
+        assertThat(queue.cancelChange("third")).isNull();
+        queue.runLander();
+        replaceRemote(laterReplica);
+        return () -> assertThatCode(() -> oldLeader.pushLanding(intent, intent.branchRef()))
+                .doesNotThrowAnyException();
     }
 
     @Test

@@ -110,6 +110,14 @@ public sealed interface MainlineCommand extends Command.RepositoryCommand {
         }
     }
 
+    /** Like {@link RebaseChange}, for a landing that the queue has found on the mainline, at or before {@code mainlineCommit}. */
+    record RebaseAfterUpdate(ChangeId change, String mainlineCommit, Payload payload) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
     /**
      * Takes a change out of the groups that could land it, for good, because something keeps it from landing and so would block the other
      * members. A build of its own then decides on it.

@@ -20,6 +20,8 @@ public interface MainlineCommandVisitor<X extends Exception> {
 
     void visit(MainlineCommand.RebaseChange command) throws X;
 
+    void visit(MainlineCommand.RebaseAfterUpdate command) throws X;
+
     void visit(MainlineCommand.SeparateChange command) throws X;
 
     void visit(MainlineCommand.RequeueChange command) throws X;

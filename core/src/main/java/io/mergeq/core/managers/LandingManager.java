@@ -23,6 +23,7 @@ import io.mergeq.core.model.LandingPause;
 import io.mergeq.core.model.MainlineRewrite;
 import io.mergeq.core.model.MainlineRollback;
 import io.mergeq.core.model.MainlineUpdate;
+import io.mergeq.core.model.Payload;
 import io.mergeq.core.model.Submission;
 import io.mergeq.core.model.TargetSet;
 import io.mergeq.core.model.Verdict;
@@ -136,13 +137,23 @@ public final class LandingManager implements MainlineCommandVisitor<CommandRejec
     @Override
     public void visit(MainlineCommand.RebaseChange rebase) throws CommandRejectedException {
         requireOpenIntent(rebase.intentId());
-        PendingChange change = state.requireUndecidedChange(rebase.change());
+        replacePayload(rebase.change(), rebase.payload());
+    }
+
+    @Override
+    public void visit(MainlineCommand.RebaseAfterUpdate rebase) throws CommandRejectedException {
+        requireIdleMainline(rebase.mainlineCommit());
+        replacePayload(rebase.change(), rebase.payload());
+    }
+
+    private void replacePayload(ChangeId id, Payload payload) throws CommandRejectedException {
+        PendingChange change = state.requireUndecidedChange(id);
         if (change.holdReason == null) {
             invalidateBuilds(change);
             invalidateBuildsIncluding(change);
         }
         Submission old = state.removePendingSubmission(change.getId());
-        state.addPendingSubmission(new Submission(old.spec(), rebase.payload(), old.submitter(), old.contentDigest()));
+        state.addPendingSubmission(new Submission(old.spec(), payload, old.submitter(), old.contentDigest()));
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.mergeq.git.landing;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import io.mergeq.config.LandingConfig;
 import io.mergeq.core.model.LandingIntent;
@@ -70,6 +72,41 @@ public final class HookCheck {
         PushRefusal refusal = runHooks(intent.getTipCommit(), branchRef);
         Optional<String> probe = findAcceptedProbe(commits, branchRef, refusal);
         return probe.isPresent() && followsCommits(intent, branchRef, refusal, probe.get());
+    }
+
+    /**
+     * Returns whether a hook may decline {@code intent} only because its scanner for some type of file is down. It then also declines the
+     * copies of the mainline's files of that type, and the {@code otherCommits} with one, or it has recovered and accepts the intent.
+     */
+    public boolean suggestsScannerOutage(LandingIntent intent, String branchRef, List<String> otherCommits)
+            throws GitException {
+        String base = intent.baseCommit();
+        ListMultimap<String, String> commitsByExtension = ArrayListMultimap.create();
+        for (String commit : otherCommits) {
+            probes.readSamples(base + ".." + commit)
+                    .keySet()
+                    .forEach(extension -> commitsByExtension.put(extension, commit));
+        }
+        ListMultimap<String, HookProbes.Sample> samples = probes.readSamples(base);
+        PushRefusal copyResult = null;
+        for (String extension :
+                probes.readSamples(base + ".." + intent.getTipCommit()).keySet()) {
+            List<String> copies = probes.writeCopies(base, intent.commitTimeS(), samples.get(extension));
+            if (copies.isEmpty()) {
+                continue;
+            }
+            for (String copy : Iterables.concat(copies, commitsByExtension.get(extension))) {
+                copyResult = runHooks(copy, branchRef);
+                if (!copyResult.isDeclinedByHook()) {
+                    break;
+                }
+            }
+            if (copyResult != null && (copyResult.isDeclinedByHook() || !copyResult.isRejectedByRemote())) {
+                return true;
+            }
+        }
+        return copyResult != null
+                && runHooks(intent.getTipCommit(), branchRef).status().equals(copyResult.status());
     }
 
     /**

@@ -25,7 +25,7 @@ import java.util.regex.Pattern;
  */
 final class HookProbes {
     private static final int MAX_SAMPLE_COUNT = 4;
-    private static final int SEARCHED_COMMIT_COUNT = 20;
+    private static final int SEARCHED_COMMIT_COUNT = 200;
     private static final int MAX_SAMPLE_BYTES = 64 * 1024;
 
     /** Matches a regular file in the output of {@code git log --raw}. */

@@ -91,6 +91,20 @@ record LandingRecognizer(Mirror mirror) {
                 .toList();
     }
 
+    /** Returns the commits that the trailers of the landings in {@code range} list. */
+    Set<String> findListedCommits(String range) throws GitException {
+        String ids = mirror.getGit()
+                .runCommand("rev-list", "--grep=^" + SquashedMessage.COMMIT_PREFIX, range)
+                .output();
+        Set<String> commits = new HashSet<>();
+        new CommitReader(mirror.getGit())
+                .readCommits(
+                        CommitReader.splitIds(ids),
+                        List.of("%B"),
+                        row -> commits.addAll(SquashedMessage.findListedCommits(row.get(0))));
+        return commits;
+    }
+
     /** Returns whether {@code commit} merges the head of {@code branch} without some of its edits, as {@code git merge -s ours} does. */
     private boolean discardsChange(String commit, List<String> parents, AcceptedBranch branch) throws GitException {
         if (parents.size() < 2 || commit.equals(branch.change().commit())) {

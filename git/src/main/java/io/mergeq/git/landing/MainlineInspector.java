@@ -24,6 +24,8 @@ import io.mergeq.git.targets.MainlineGraph;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.targets.TargetImpact;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -225,6 +227,11 @@ public final class MainlineInspector {
         private final Set<ChangeId> inspectedChanges = new HashSet<>();
         private final List<ChangeId> unmergeableChanges = new ArrayList<>();
 
+        /** The commits that the landings of the move list. Null until {@link #rebaseChanges} has read them. */
+        private @Nullable Set<String> listedCommits;
+
+        private final Map<ChangeId, List<AcceptedBranch>> rebasesById = new HashMap<>();
+
         private Inspection(String oldCommit, String commit, List<Submission> submissions, CommitOptions options)
                 throws GitException {
             this.options = options;
@@ -296,6 +303,32 @@ public final class MainlineInspector {
                     impact == null || (!hasSameTree && impact.extendsGraph()),
                     landedChanges,
                     unmergeableChanges);
+        }
+
+        /** Returns the new forms of those {@code submissions} of which a landing in the move has landed only a part. */
+        public List<AcceptedBranch> rebaseChanges(List<Submission> submissions) throws GitException {
+            List<AcceptedBranch> undecided = AcceptedBranch.fromSubmissions(submissions).stream()
+                    .filter(change -> !landedIds.contains(change.getId()))
+                    .toList();
+            if (rewritten || undecided.isEmpty()) {
+                return List.of();
+            }
+            if (listedCommits == null) {
+                listedCommits = new LandingRecognizer(mirror).findListedCommits(oldCommit + ".." + commit);
+            }
+            List<AcceptedBranch> rebased = new ArrayList<>();
+            for (AcceptedBranch change : undecided) {
+                if (!rebasesById.containsKey(change.getId())
+                        && !Collections.disjoint(
+                                listedCommits, change.analysis().ownCommits())) {
+                    rebasesById.put(
+                            change.getId(),
+                            new LandingCommits(mirror, history, options)
+                                    .rebaseChanges(commit, List.of(change), undecided));
+                }
+                rebased.addAll(rebasesById.getOrDefault(change.getId(), List.of()));
+            }
+            return rebased;
         }
 
         /** Builds may have assumed a landed change or a pushed commit whose content the same move has removed again. */
