@@ -3,6 +3,7 @@ package io.mergeq.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.ChangeState;
@@ -209,17 +210,19 @@ class GitRestoreIT {
                     .assertSuccess();
             cluster.runCommand("backup", backup).assertSuccess();
             Path copy = directory.resolve("copy");
-            for (String file : List.of("client.yaml", "coordinator-1/coordinator.yaml")) {
-                MoreFiles.createParentDirectories(copy.resolve(file));
-                Files.copy(root.resolve(file), copy.resolve(file), StandardCopyOption.COPY_ATTRIBUTES);
+            for (String name : List.of("", "coordinator-1")) {
+                Path target = Files.createDirectories(copy.resolve(name));
+                for (Path file : Iterables.filter(MoreFiles.listFiles(root.resolve(name)), Files::isRegularFile)) {
+                    Files.copy(file, target.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
+                }
             }
 
             assertThat(CommandProcess.runMergeq("restore", backup, "--data-dir", copy)
                             .standardError())
                     .contains("nothing was restored", "still serves requests");
-            assertThat(main.getRemoteGit()
-                            .runCommand("for-each-ref", RemoteRefs.FENCE_REF)
-                            .output())
+            Mirror mirror = Mirror.open(directory.resolve("reader"), main.getUrl());
+            String fence = RemoteRefs.readRefs(mirror, RemoteRefs.FENCE_REF).fence();
+            assertThat(FenceOwner.readOwner(mirror, fence).filter(owner -> owner.epoch() > 0))
                     .isEmpty();
 
             cluster.stopAllNodes();

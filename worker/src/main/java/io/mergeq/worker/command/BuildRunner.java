@@ -260,8 +260,11 @@ final class BuildRunner {
             }
         }
         if (build.request.forbidsJobRepair()) {
-            return Optional.of(createReport(BuildResult.LOST, "job " + job.name()
-                    + " fails on this worker without the change too; its repair waits until it has failed on another worker"));
+            return Optional.of(
+                    createReport(
+                            BuildResult.LOST,
+                            "job " + job.name()
+                                    + " fails on this worker without the change too; its repair waits until it has failed on another worker"));
         }
         build.log.writeNote(
                 "job " + job.name() + " fails without the change too, so the change's version of it decides");
