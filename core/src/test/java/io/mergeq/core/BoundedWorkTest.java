@@ -46,6 +46,12 @@ class BoundedWorkTest {
             submitChange("wide" + index, null, createTargets(targetCount));
             submitChange("unrelated" + index, null, "own" + index);
         }
+        assertThat(getChange("wide0").getConflictQueues()).hasSize(2);
+        // Now no two targets share a queue.
+        for (String target : createTargets(targetCount)) {
+            submitChange(target, null, target);
+            applyCommand(new Command.CancelChange(new ChangeId(target), "admin", true));
+        }
         PendingChange first = getChange("wide0");
         PendingChange last = getChange("wide" + (changeCount - 1));
 
@@ -55,7 +61,7 @@ class BoundedWorkTest {
                 () -> fundBuild(last.toString()),
                 () -> applyCommand(new Command.CancelChange(first.getId(), "admin", true)));
         for (Runnable search : searches) {
-            assertThat(countSteps(search)).isBetween(1L, 12L * changeCount + 4L * targetCount);
+            assertThat(countSteps(search)).isBetween(1L, 16L * changeCount + 4L * targetCount);
         }
     }
 

@@ -56,8 +56,8 @@ import org.jspecify.annotations.Nullable;
 public final class QueueClient {
     public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
 
-    /** A report reads up to 10,000 final changes, however long its period is. */
-    private static final Duration REPORT_COMPUTATION_TIME = Duration.ofSeconds(20);
+    /** A report reads up to 10,000 final changes, and a confirmation of all changes may move the whole backlog. */
+    private static final Duration BULK_COMPUTATION_TIME = Duration.ofSeconds(20);
 
     private static final Duration NODE_STATUS_TIMEOUT = Duration.ofSeconds(2);
 
@@ -165,7 +165,8 @@ public final class QueueClient {
     /** Confirms changes that a restore or a recovery has held. It also succeeds for a change that needs no confirmation. */
     public ConfirmationRequest.Response confirmChanges(ConfirmationRequest request) {
         return transport.sendRequest(
-                addQueue(ApiRequest.createPost("/v1/change-confirmations", request)),
+                addQueue(ApiRequest.createPost("/v1/change-confirmations", request))
+                        .withComputationTime(request.changes() == null ? BULK_COMPUTATION_TIME : Duration.ZERO),
                 ConfirmationRequest.Response.class);
     }
 
@@ -254,7 +255,7 @@ public final class QueueClient {
     }
 
     private ApiRequest createReportRequest(String path) {
-        return addQueue(ApiRequest.createGet(path)).withComputationTime(REPORT_COMPUTATION_TIME);
+        return addQueue(ApiRequest.createGet(path)).withComputationTime(BULK_COMPUTATION_TIME);
     }
 
     public QueueSummary getQueueSummary() {

@@ -17,6 +17,7 @@ import io.mergeq.coordinator.reporting.ChangeExplainer;
 import io.mergeq.coordinator.reporting.ChangeMapper;
 import io.mergeq.coordinator.reporting.ChangeReader;
 import io.mergeq.coordinator.reporting.QueueReporters;
+import io.mergeq.coordinator.submission.ChangeBatches;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.Verdict;
@@ -99,11 +100,15 @@ record ChangeRoutes(
         Map<ChangeId, ApiError> errors = new HashMap<>();
         Map<QueueAccess.Grant, List<ChangeId>> idsByQueue =
                 access.groupChanges(call, ids, (id, error) -> errors.put(id, error.getError()));
-        idsByQueue.forEach((queue, queueIds) -> Streams.forEachPair(
-                queueIds.stream(),
-                queue.service().executeCommands(createCancellations(call, queue, queueIds)).join().stream(),
-                (id, rejection) -> rejection.ifPresent(
-                        cause -> errors.put(id, Commands.convertRejection(cause).getError()))));
+        idsByQueue.forEach((queue, queueIds) -> {
+            for (List<ChangeId> batch : ChangeBatches.divideChanges(queue.service(), queueIds)) {
+                Streams.forEachPair(
+                        batch.stream(),
+                        queue.service().executeCommands(createCancellations(call, queue, batch)).join().stream(),
+                        (id, rejection) -> rejection.ifPresent(cause ->
+                                errors.put(id, Commands.convertRejection(cause).getError())));
+            }
+        });
         for (ChangeId id : List.copyOf(errors.keySet())) {
             access.findVerdictInRemovedQueue(call, id).ifPresent(verdict -> {
                 if (verdict instanceof Verdict.Cancelled) {

@@ -1,7 +1,6 @@
 package io.mergeq.coordinator.submission;
 
 import com.google.common.collect.Lists;
-import io.mergeq.api.ApiLimits;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.model.ChangeId;
@@ -23,9 +22,8 @@ public record ChangeConfirmer(QueueService service, String actor, boolean admini
                 selectSubmissions(queue ->
                         ids.stream().distinct().map(queue::findUndecidedChange).filter(Objects::nonNull)),
                 submission -> submission.spec().id());
-        for (List<ChangeId> part : Lists.partition(selectedIds, ApiLimits.MAX_BATCH_SIZE)) {
-            service.executeCommand(new Control.ConfirmChanges(List.copyOf(part), actor))
-                    .join();
+        for (List<ChangeId> part : ChangeBatches.divideChanges(service, selectedIds)) {
+            service.executeCommand(new Control.ConfirmChanges(part, actor)).join();
         }
         return selectedIds;
     }

@@ -15,6 +15,7 @@ import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.EventPage;
 import io.mergeq.api.client.QueueClient;
+import io.mergeq.coordinator.submission.ChangeBatches;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.BuildKind;
@@ -69,7 +70,8 @@ class ReadRoutesTest {
 
     @Test
     void pageEndsEarlyWhenItsDependenciesAreCostlyToCount() {
-        // Two interleaved families with many common targets are the worst case of the search for dependencies.
+        // Two interleaved families with many common targets, each with a queue of its own, are the worst case of the
+        // search for dependencies.
         for (int index = 0; index < 1_000; index++) {
             String prefix = "family" + index % 2 + "/";
             List<String> targets =
@@ -77,6 +79,12 @@ class ReadRoutesTest {
             ChangeSpec spec = new ChangeSpec(new ChangeId("wide" + index), "bot", "", targets, 1, null);
             server.service.applyCommand(
                     new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "bot", "")));
+        }
+        for (int index = 0; index < 400; index++) {
+            List<String> targets = List.of("family" + index % 2 + "/" + index / 2);
+            ChangeSpec spec = new ChangeSpec(new ChangeId("narrow" + index), "other", "", targets, 1, null);
+            server.service.applyCommand(
+                    new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "other", "")));
         }
         List<ChangeSummary> changes = new ArrayList<>();
         String cursor = null;
@@ -93,6 +101,29 @@ class ReadRoutesTest {
                 .map(ChangeSummary::dependencyCount)
                 .isEqualTo(
                         IntStream.range(0, 1_000).mapToObj(index -> index / 2).toList());
+    }
+
+    @Test
+    void cancellationOfWideChangesIsDividedAmongEntries() {
+        List<String> targets =
+                IntStream.range(0, 10_000).mapToObj(index -> "target" + index).toList();
+        List<ChangeId> ids = IntStream.range(0, 45)
+                .mapToObj(index -> new ChangeId("wide" + index))
+                .toList();
+        for (ChangeId id : ids) {
+            ChangeSpec spec = new ChangeSpec(id, "alice", "", targets, 1, null);
+            server.service.applyCommand(
+                    new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "alice", "")));
+        }
+
+        assertThat(ChangeBatches.divideChanges(server.service, ids))
+                .containsExactly(ids.subList(0, 20), ids.subList(20, 40), ids.subList(40, 45));
+        assertThat(server.client
+                        .cancelChanges(ids.stream().map(ChangeId::value).toList())
+                        .results())
+                .hasSize(45)
+                .allMatch(result -> result.error() == null);
+        assertThat(server.client.getQueueSummary().pendingCount()).isEqualTo(4);
     }
 
     private long countGraphSteps() {

@@ -65,7 +65,7 @@ final class ConflictSearch {
     private long countUnvisitedTargets(List<PendingChange> candidates) {
         long count = 0;
         for (PendingChange candidate : candidates) {
-            count += candidate.visited ? 0 : candidate.getSpec().targets().size();
+            count += candidate.visited ? 0 : candidate.getConflictQueues().size();
         }
         stepCount += candidates.size();
         return count;

@@ -3,7 +3,6 @@ package io.mergeq.core.state;
 import io.mergeq.core.model.Internal;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -17,11 +16,15 @@ public final class Conflicts {
     /** Creates the conflicts of {@code change}, whose {@code queues} are {@link PendingChange#getConflictQueues}. */
     Conflicts(PendingChange change, List<TargetQueue> queues) {
         this.change = change;
-        this.queues = List.copyOf(queues);
+        this.queues = new ArrayList<>(queues);
     }
 
     List<TargetQueue> getQueues() {
-        return queues;
+        return Collections.unmodifiableList(queues);
+    }
+
+    void addQueue(TargetQueue queue) {
+        queues.add(queue);
     }
 
     boolean hasDependencies() {
@@ -34,12 +37,11 @@ public final class Conflicts {
     }
 
     boolean hasDependencyOn(String target) {
-        int index = Collections.binarySearch(change.getSpec().targets(), target);
-        if (index < 0 || queues.isEmpty()) {
+        if (queues.isEmpty() || !change.getSpec().listsTarget(target)) {
             return !allDependenciesMatch(dependency -> !dependency.getSpec().affectsTarget(target));
         }
-        return queues.get(index).hasChangeAhead(change)
-                || queues.get(queues.size() - 1).hasChangeAhead(change);
+        return queues.get(0).hasChangeAhead(change)
+                || getGraph().getTargetQueue(target).hasChangeAhead(change);
     }
 
     /** Most calls end at the first dependency, so this lists them only once it has tested some of them twice. */
@@ -63,19 +65,21 @@ public final class Conflicts {
             return 0;
         }
         getGraph().countSteps(queues.size());
-        TargetQueue longest = Collections.max(queues, Comparator.comparingInt(TargetQueue::size));
+        List<TargetQueue> otherQueues = new ArrayList<>(queues);
+        int longestIndex = 0;
+        for (int index = 1; index < queues.size(); index++) {
+            longestIndex = queues.get(index).size() > queues.get(longestIndex).size() ? index : longestIndex;
+        }
+        TargetQueue longest = otherQueues.remove(longestIndex);
         int count = longest.countAhead(change);
         if (count == getGraph().allChanges.countAhead(change)) {
             return count;
         } else if (queues.stream().mapToLong(TargetQueue::size).sum() > 2L * longest.size()) {
             return collectDependencies(Integer.MAX_VALUE).size();
         }
-        List<TargetQueue> otherQueues = queues.stream()
-                .filter(queue -> !queue.getTarget().equals(longest.getTarget()))
-                .toList();
         for (PendingChange other :
                 createSearch(otherQueues, Long.MIN_VALUE, change.getRank()).collectChanges(Integer.MAX_VALUE)) {
-            count += other.getSpec().listsTarget(longest.getTarget()) ? 0 : 1;
+            count += longest.containsChange(other) ? 0 : 1;
         }
         return count;
     }

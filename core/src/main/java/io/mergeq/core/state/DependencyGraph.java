@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +33,12 @@ public final class DependencyGraph {
     /** At least the changes with a failed build that counts. It is derived state, so no result may depend on its order. */
     private final Set<PendingChange> failingChanges = new LinkedHashSet<>();
 
-    final TargetQueue allChanges = new TargetQueue("");
+    final TargetQueue allChanges = new TargetQueue();
 
     /** The changes that have had a build. */
-    final TargetQueue builtChanges = new TargetQueue("");
+    final TargetQueue builtChanges = new TargetQueue();
 
-    private final TargetQueue wildcardChanges = new TargetQueue(ChangeSpec.ALL_TARGETS);
+    private final TargetQueue wildcardChanges = new TargetQueue();
     private final Map<String, TargetQueue> queuesByTarget =
             new HashMap<>(Map.of(ChangeSpec.ALL_TARGETS, wildcardChanges));
     private final Map<ChangeId, PendingChange> changesById = new HashMap<>();
@@ -90,7 +91,7 @@ public final class DependencyGraph {
 
     public TargetQueue getTargetQueue(String target) {
         TargetQueue queue = queuesByTarget.get(target);
-        return queue != null ? queue : new TargetQueue(target);
+        return queue != null ? queue : new TargetQueue();
     }
 
     @Nullable
@@ -130,13 +131,9 @@ public final class DependencyGraph {
     /** Inserts {@code change} at its rank. Its stack parent, if pending, must already be in the graph. */
     public void addChange(PendingChange change) {
         ChangeSpec spec = change.getSpec();
-        List<TargetQueue> queues = new ArrayList<>();
-        for (String target : spec.targets()) {
-            queues.add(queuesByTarget.computeIfAbsent(target, TargetQueue::new));
-        }
-        queues.add(wildcardChanges);
         change.graph = this;
-        change.conflicts = new Conflicts(change, spec.affectsAllTargets() ? List.of(allChanges) : queues);
+        change.conflicts = new Conflicts(
+                change, spec.affectsAllTargets() ? List.of(allChanges) : prepareConflictQueues(spec.targets()));
         forEachContainingQueue(change, queue -> queue.insertChange(change));
         change.pendingParent = spec.parent() == null ? null : changesById.get(spec.parent());
         if (change.pendingParent != null) {
@@ -161,12 +158,13 @@ public final class DependencyGraph {
         });
         omissions.removeChange(change);
         failingChanges.remove(change);
-        forEachContainingQueue(change, queue -> {
-            queue.removeChange(change);
-            if (queue.isEmpty() && !queue.getTarget().equals(ChangeSpec.ALL_TARGETS)) {
-                queuesByTarget.remove(queue.getTarget());
+        forEachContainingQueue(change, queue -> queue.removeChange(change));
+        if (!change.getSpec().affectsAllTargets()
+                && getTargetQueues(change).stream().anyMatch(TargetQueue::isEmpty)) {
+            for (String target : change.getSpec().targets()) {
+                queuesByTarget.computeIfPresent(target, (unused, queue) -> queue.isEmpty() ? null : queue);
             }
-        });
+        }
         change.pendingChildren.forEach(child -> child.pendingParent = null);
         change.pendingChildren.clear();
         if (change.pendingParent != null) {
@@ -228,12 +226,40 @@ public final class DependencyGraph {
         return List.copyOf(successors);
     }
 
-    /** Returns the queue of each target that {@code change}, which is in the graph, lists. */
+    /** Returns the queue of the changes on all targets, and then the distinct queues of {@code targets}, which no other target shares. */
+    private List<TargetQueue> prepareConflictQueues(List<String> targets) {
+        TargetQueue newQueue = new TargetQueue();
+        IdentityHashMap<TargetQueue, List<String>> targetsByQueue = new IdentityHashMap<>(2);
+        List<TargetQueue> sharedQueues = new ArrayList<>();
+        for (String target : targets) {
+            TargetQueue queue = Objects.requireNonNullElse(queuesByTarget.putIfAbsent(target, newQueue), newQueue);
+            List<String> queueTargets = targetsByQueue.computeIfAbsent(queue, unused -> new ArrayList<>(1));
+            if (queueTargets.isEmpty()) {
+                sharedQueues.add(queue);
+            }
+            queueTargets.add(target);
+        }
+        newQueue.targetCount = targetsByQueue.getOrDefault(newQueue, List.of()).size();
+        List<TargetQueue> queues = new ArrayList<>(List.of(wildcardChanges));
+        for (TargetQueue queue : sharedQueues) {
+            List<String> queueTargets = Objects.requireNonNull(targetsByQueue.get(queue));
+            if (queueTargets.size() == queue.targetCount) {
+                queues.add(queue);
+            } else {
+                TargetQueue copy = queue.splitTargets(queueTargets.size());
+                queueTargets.forEach(target -> queuesByTarget.put(target, copy));
+                queues.add(copy);
+            }
+        }
+        return queues;
+    }
+
+    /** Returns the queues of the targets that {@code change}, which is in the graph, lists. */
     List<TargetQueue> getTargetQueues(PendingChange change) {
         return change.getSpec().affectsAllTargets()
                 ? List.of(wildcardChanges)
                 : change.getConflictQueues()
-                        .subList(0, change.getSpec().targets().size());
+                        .subList(1, change.getConflictQueues().size());
     }
 
     private void forEachContainingQueue(PendingChange change, Consumer<TargetQueue> action) {

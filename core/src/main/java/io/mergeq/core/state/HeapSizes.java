@@ -88,7 +88,7 @@ public final class HeapSizes {
                 + 2L * STRING_BYTES * results.passedTargets().size();
     }
 
-    private static long estimateBytes(ChangeSpec spec) {
+    public static long estimateBytes(ChangeSpec spec) {
         return RECORD_BYTES + estimateBytes(spec.title()) + estimateBytes(spec.targets());
     }
 

@@ -315,8 +315,8 @@ public final class PendingChange {
     }
 
     /**
-     * Returns the queues that hold the conflicting changes: one for each target in order, and then that of the changes which
-     * affect all targets. A change that itself affects all targets has only the queue of all changes. A final or held one has none.
+     * Returns the queues that hold the conflicting changes: that of the changes which affect all targets, and then the distinct ones of its
+     * targets, in no defined order. A change that itself affects all targets has only the queue of all changes. A final or held one has none.
      */
     public List<TargetQueue> getConflictQueues() {
         return conflicts.getQueues();

@@ -7,9 +7,11 @@ import java.util.Objects;
 import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
 
-/** The pending changes that list one target, in queue order. It is a live view that only the state machine mutates. */
+/**
+ * The pending changes that list one target, in queue order. Targets that have always had the same changes share an instance, so thousands
+ * of them cost as much as one. It is a view that is valid until the next transition, and only the state machine mutates it.
+ */
 public final class TargetQueue extends AbstractList<PendingChange> implements RandomAccess {
-    private final String target;
 
     /** The elements are those from {@link #start} on, so that removing the first one copies nothing. */
     private final List<@Nullable PendingChange> changes = new ArrayList<>(1);
@@ -19,13 +21,24 @@ public final class TargetQueue extends AbstractList<PendingChange> implements Ra
     /** Marks the queue during a {@link ConflictSearch}. */
     boolean isSearched;
 
-    TargetQueue(String target) {
-        this.target = target;
+    /** The number of targets that share this queue. */
+    int targetCount;
+
+    TargetQueue() {}
+
+    /** Returns a queue with the same elements, which takes over {@code movedTargetCount} targets. */
+    TargetQueue splitTargets(int movedTargetCount) {
+        TargetQueue copy = new TargetQueue();
+        copy.changes.addAll(this);
+        copy.targetCount = movedTargetCount;
+        targetCount -= movedTargetCount;
+        forEach(change -> change.conflicts.addQueue(copy));
+        return copy;
     }
 
-    /** Returns the target's name, which is empty for the queue of all pending changes. */
-    public String getTarget() {
-        return target;
+    boolean containsChange(PendingChange change) {
+        int index = countAhead(change);
+        return index < size() && get(index) == change;
     }
 
     @Override
