@@ -55,9 +55,17 @@ public final class ModelMemory {
         private Account() {}
 
         public boolean canCharge(long byteCount) {
+            return usedBytes + byteCount <= computeLimit(byteCount);
+        }
+
+        /** Like {@link #canCharge} with twice the queue's limit, for a change that cannot wait. The total stays within the limit of all queues. */
+        public boolean canOverdraw(long byteCount) {
+            return usedBytes + byteCount <= 2 * computeLimit(byteCount);
+        }
+
+        private double computeLimit(long byteCount) {
             long newTotalBytes = totalBytes + byteCount;
-            return usedBytes + byteCount
-                    <= Math.max(COMMON_SHARE * maxBytes - newTotalBytes, (maxBytes - newTotalBytes) / RESERVE_DIVISOR);
+            return Math.max(COMMON_SHARE * maxBytes - newTotalBytes, (maxBytes - newTotalBytes) / RESERVE_DIVISOR);
         }
 
         /** Charges {@code byteCount} even if it exceeds the limit. */

@@ -37,6 +37,9 @@ final class QueueTracker implements QueueObserver {
     /** Each insertion reads all conflicting changes, so more moved changes than this enter the window in the steps of a round. */
     private static final int MAX_INSERTED_CHANGES = 64;
 
+    /** The transitions of one log entry, which have one time, are observed without a pause. Rounds admit the changes that exceed this work. */
+    private static final long MAX_WORK_PER_ENTRY = 2_000_000;
+
     private final QueueView queue;
     private final FailurePriors priors;
     private final QueuePriors queuePriors;
@@ -56,6 +59,8 @@ final class QueueTracker implements QueueObserver {
 
     private SlotAllowance allowance;
     private long examinedCount;
+    private long entryTimeMs = Long.MIN_VALUE;
+    private long entryWorkLimit;
 
     QueueTracker(
             QueueView queue,
@@ -117,20 +122,28 @@ final class QueueTracker implements QueueObserver {
     /** Does what must wait until all events of a transition have been observed, because it reads the queue's state. */
     void completeTransition() {
         stalls.updateHistory();
+        if (queue.getTimeMs() != entryTimeMs) {
+            entryTimeMs = queue.getTimeMs();
+            entryWorkLimit = getWorkCount() + MAX_WORK_PER_ENTRY;
+        }
         if (!movedChanges.isEmpty()) {
             List<PendingChange> changes = movedChanges.stream()
                     .flatMap(id -> Stream.ofNullable(queue.findPendingChange(id)))
                     .sorted(PendingChange.QUEUE_ORDER)
                     .toList();
-            if (changes.size() <= MAX_INSERTED_CHANGES) {
-                changes.forEach(this::insertMovedChange);
-            } else {
-                discardHeadsBehind(changes.get(0));
+            for (PendingChange change : changes) {
+                if (changes.size() > MAX_INSERTED_CHANGES || getWorkCount() >= entryWorkLimit) {
+                    discardHeadsBehind(change);
+                    break;
+                }
+                insertMovedChange(change);
             }
             movedChanges.clear();
             window.reloadChanges();
         }
-        admitNextChange();
+        if (getWorkCount() < entryWorkLimit) {
+            admitNextChange();
+        }
         evaluator.discardBacklogIfIdle();
     }
 

@@ -4,6 +4,7 @@ import io.mergeq.core.command.Command;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.HoldReason;
 import io.mergeq.core.model.Priority;
+import io.mergeq.core.model.TargetSet;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.core.state.TargetQueue;
@@ -29,6 +30,7 @@ final class ChangeIntake {
     // Bounds on the work of one call of fillModel.
     private static final int MAX_ADDED_COUNT = 500;
     private static final int MAX_EXAMINED_COUNT = 20_000;
+    private static final int MAX_EXAMINED_TARGET_COUNT = 500_000;
 
     private final ChangeModel model;
     private final QueueView queue;
@@ -51,6 +53,8 @@ final class ChangeIntake {
     /** Whether the latest call of {@link #fillModel} has left out a change that could be built. */
     private boolean isFull;
 
+    private boolean isOverflowing;
+
     ChangeIntake(ChangeModel model, GroupOrder order, ParkedChanges parkedChanges) {
         this.parkedChanges = parkedChanges;
         this.model = model;
@@ -71,6 +75,14 @@ final class ChangeIntake {
         if (change.isUrgent()) {
             urgentIds.add(change.getId());
         }
+    }
+
+    /**
+     * Returns whether the queue has changes that can be neither held nor modelled, such as thousands of urgent ones. A build would bring
+     * them into the model, so nothing may be funded until the other policy, which has a window, takes over.
+     */
+    boolean isOverflowing() {
+        return isOverflowing;
     }
 
     void removeChange(ChangeId id) {
@@ -113,16 +125,23 @@ final class ChangeIntake {
             }
         }
         removeOvertakenChanges(heldChanges);
+        isOverflowing = false;
         for (Iterator<ChangeId> ids = arrivedIds.iterator(); ids.hasNext(); ) {
             PendingChange change = queue.findUndecidedChange(ids.next());
             if (heldChanges.contains(change)) {
                 // It stays, because the command may be dropped.
                 continue;
             }
-            ids.remove();
-            if (change != null && change.getHoldReason() == null && model.getOrAddChange(change).group == null) {
-                order.createGroup(List.of(model.getOrAddChange(change)));
+            if (change != null && change.getHoldReason() == null) {
+                if (!model.tryAddChange(change, missing -> model.canAddUnheldChange(missing.getSpec()))) {
+                    isOverflowing = true;
+                    model.load.suspendGroups(model.nowMs);
+                    return;
+                } else if (model.getOrAddChange(change).group == null) {
+                    order.createGroup(List.of(model.getOrAddChange(change)));
+                }
             }
+            ids.remove();
         }
         List<ChangeId> heldIds = heldChanges.stream().map(PendingChange::getId).toList();
         if (!heldIds.isEmpty()) {
@@ -146,28 +165,56 @@ final class ChangeIntake {
                 + (int) model.getChanges().stream()
                         .filter(change -> !change.isQueued && !change.isHeldForVerification())
                         .count();
-        int freeCount = maxSize - model.getChanges().size();
-        int addedCount = 0;
-        Iterator<PendingChange> changes = waitingChanges.iterator();
-        for (int index = 0;
-                index < MAX_EXAMINED_COUNT && addedCount < Math.min(freeCount, MAX_ADDED_COUNT) && changes.hasNext();
-                index++) {
-            PendingChange change = changes.next();
-            if (queue.findUndecidedChange(change.getId()) == null || change.getHoldReason() != HoldReason.UNVERIFIED) {
-                changes.remove();
-            } else if (model.getMaxDepth(change.getSpec()) < MAX_TARGET_DEPTH) {
-                if (!model.canAddChange(change.getSpec())) {
-                    // Smaller changes behind it would otherwise keep taking the memory that it waits for.
-                    break;
-                }
-                model.getOrAddChange(change);
-                addedCount++;
-                changes.remove();
-            }
-        }
+        int previousSize = model.getChanges().size();
+        addWaitingChanges(Math.min(maxSize, previousSize + MAX_ADDED_COUNT));
+        int addedCount = model.getChanges().size() - previousSize;
         isFull = !waitingChanges.isEmpty();
         parkedChanges.returnChanges(change -> waitingChanges.isEmpty() && requestRoom(change, maxSize));
         return addedCount == MAX_ADDED_COUNT;
+    }
+
+    /**
+     * A change that lacks memory keeps out the later ones that conflict with it, and no others. Those could keep taking the memory that it
+     * waits for, so it enters regardless once it is older than the whole model.
+     */
+    private void addWaitingChanges(int maxSize) {
+        TargetSet blockedTargets = new TargetSet();
+        int examinedTargetCount = 0;
+        Iterator<PendingChange> changes = waitingChanges.iterator();
+        for (int index = 0;
+                index < MAX_EXAMINED_COUNT
+                        && examinedTargetCount < MAX_EXAMINED_TARGET_COUNT
+                        && model.getChanges().size() < maxSize
+                        && changes.hasNext();
+                index++) {
+            PendingChange change = changes.next();
+            List<String> targets = change.getSpec().targets();
+            examinedTargetCount += targets.size();
+            if (queue.findUndecidedChange(change.getId()) == null || change.getHoldReason() != HoldReason.UNVERIFIED) {
+                changes.remove();
+            } else if (isWithinDepth(change)) {
+                boolean isFirst = blockedTargets.isEmpty();
+                if (!blockedTargets.intersects(targets)
+                        && model.tryAddChange(
+                                change,
+                                missing -> model.getChanges().size() < maxSize
+                                        && (canModelChange(missing) || (isFirst && precedesModel(missing))))) {
+                    changes.remove();
+                } else if (model.hasFreeMemory()) {
+                    blockedTargets.addAll(targets);
+                } else {
+                    break;
+                }
+            }
+        }
+    }
+
+    private boolean precedesModel(PendingChange change) {
+        return model.getChanges().stream().allMatch(other -> isAcceptedBefore(change, other.getPending()));
+    }
+
+    private boolean isWithinDepth(PendingChange change) {
+        return model.getMaxDepth(change.getSpec()) < MAX_TARGET_DEPTH;
     }
 
     private boolean requestRoom(PendingChange change, int maxSize) {
@@ -177,7 +224,7 @@ final class ChangeIntake {
     }
 
     private boolean canModelChange(PendingChange change) {
-        return model.getMaxDepth(change.getSpec()) < MAX_TARGET_DEPTH && model.canAddChange(change.getSpec());
+        return isWithinDepth(change) && model.canAddChange(change.getSpec());
     }
 
     private boolean needsHold(PendingChange change, boolean holdsArrivals) {

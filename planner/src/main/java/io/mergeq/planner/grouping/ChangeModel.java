@@ -23,6 +23,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The modelled changes and their targets, and the clock and the scales that all parts of the policy share. */
@@ -34,8 +36,9 @@ final class ChangeModel {
     private static final int MAX_HISTORY_SIZE = 4_000;
     private static final int MAX_PASS_COUNT = 256;
 
-    // The memory of a change, and what each of its neighbors and pairs adds to both changes.
+    // The memory of a change and of a target, and what each of its neighbors and pairs adds to both changes.
     private static final int CHANGE_BYTES = 1_024;
+    private static final int TARGET_BYTES = 256;
     private static final int NEIGHBOR_BYTES = 12;
     private static final int PAIR_BYTES = 44;
 
@@ -86,6 +89,8 @@ final class ChangeModel {
     private double typicalLatency = 2.2;
 
     private long addedCount;
+    private long undecidedBytes;
+    private long finalBytes;
     private long lastMark;
     private long nextPruningAtMs;
     private long nextAdjustmentAtMs;
@@ -189,6 +194,20 @@ final class ChangeModel {
 
     /** Returns whether the memory suffices for {@code spec}. An empty model takes any change, so progress needs no memory. */
     boolean canAddChange(ChangeSpec spec) {
+        return changes.isEmpty() || memory.canCharge(estimateAddedBytes(spec));
+    }
+
+    /** Like {@link #canAddChange}, for a change that cannot wait outside the model. */
+    boolean canAddUnheldChange(ChangeSpec spec) {
+        return changes.isEmpty() || memory.canOverdraw(estimateAddedBytes(spec));
+    }
+
+    /** Returns false if not even the smallest change fits. */
+    boolean hasFreeMemory() {
+        return changes.isEmpty() || memory.canCharge(CHANGE_BYTES);
+    }
+
+    private long estimateAddedBytes(ChangeSpec spec) {
         long neighborCount = spec.affectsAllTargets() ? changes.size() : wildcard.undecidedCount;
         long pairCount = MAX_PARTNERS_PER_TARGET;
         for (String name : spec.targets()) {
@@ -198,9 +217,7 @@ final class ChangeModel {
                 pairCount += Math.min(MAX_PARTNERS_PER_TARGET, target.history.size());
             }
         }
-        return changes.isEmpty()
-                || memory.canCharge(
-                        estimateBytes(spec, Math.min(changes.size(), neighborCount), Math.min(addedCount, pairCount)));
+        return estimateBytes(spec, Math.min(changes.size(), neighborCount), Math.min(addedCount, pairCount));
     }
 
     /** Converts {@code buildDurations} to milliseconds. */
@@ -224,6 +241,12 @@ final class ChangeModel {
 
     /** Returns the model of the undecided {@code change}, which it adds with its stack ancestors if necessary. */
     ModeledChange getOrAddChange(PendingChange change) {
+        tryAddChange(change, unused -> true);
+        return Objects.requireNonNull(changes.get(change.getId()));
+    }
+
+    /** Adds the missing stack ancestors of {@code change} and then {@code change}, while {@code hasRoom} holds. Returns whether it is modelled. */
+    boolean tryAddChange(PendingChange change, Predicate<PendingChange> hasRoom) {
         Deque<PendingChange> missingChanges = new ArrayDeque<>();
         PendingChange ancestor = change;
         while (ancestor != null && !changes.containsKey(ancestor.getId())) {
@@ -231,31 +254,66 @@ final class ChangeModel {
             ChangeId parentId = ancestor.getSpec().parent();
             ancestor = parentId == null ? null : queue.findUndecidedChange(parentId);
         }
-        missingChanges.forEach(this::addChange);
-        return Objects.requireNonNull(changes.get(change.getId()));
+        for (PendingChange missing : missingChanges) {
+            if (!hasRoom.test(missing)) {
+                return false;
+            }
+            addChange(missing);
+        }
+        return true;
     }
 
     /** {@code mainlineIndex} is {@link Long#MAX_VALUE} unless the change has landed. */
     void removeChange(ModeledChange change, long mainlineIndex) {
         changes.remove(change.spec.id());
         memory.releaseBytes(change.chargedBytes);
+        undecidedBytes -= change.chargedBytes;
+        // Admission no longer counts its targets, which the histories retain.
+        change.chargedBytes = CHANGE_BYTES + HeapSizes.estimateBytes(change.spec);
         change.mainlineIndex = mainlineIndex;
         change.markFinal(nowMs);
         for (ModeledTarget target : change.targets) {
             target.undecidedCount--;
+            change.chargedBytes += target.history.size() == 1 ? TARGET_BYTES : 0;
         }
+        setFinalBytes(finalBytes + change.chargedBytes);
         if (change.isLanded()) {
             typicalLatency +=
                     (Math.max(1, getElapsed(change.waitingSinceMs)) - typicalLatency) / LATENCY_WINDOW_CHANGES;
         }
     }
 
-    /** Forgets, about once per build duration, the final changes and the passes that can explain no further failure. */
+    /**
+     * Forgets, about once per build duration, the final changes and the passes that can explain no further failure. It forgets all final
+     * changes when they take more memory than the undecided ones and than remains free.
+     */
     void pruneHistory() {
-        if (nowMs >= nextPruningAtMs) {
-            nextPruningAtMs = nowMs + toMs(1);
-            targets.values().removeIf(target -> pruneTarget(target) && target != wildcard);
+        boolean lacksMemory = finalBytes > undecidedBytes && !memory.canCharge(finalBytes);
+        if (nowMs < nextPruningAtMs && !lacksMemory) {
+            return;
         }
+        nextPruningAtMs = nowMs + toMs(1);
+        if (lacksMemory) {
+            for (ModeledTarget target : targets.values()) {
+                target.history.removeIf(change -> !change.isUndecided());
+                target.passes.removeIf(pass -> Stream.of(pass.tree).noneMatch(ModeledChange::isUndecided));
+            }
+        }
+        targets.values().removeIf(target -> pruneTarget(target) && target != wildcard);
+        long mark = createMark();
+        long retainedBytes = 0;
+        for (ModeledTarget target : targets.values()) {
+            for (ModeledChange change : target.history) {
+                retainedBytes += change.isUndecided() || change.visitMark == mark ? 0 : change.chargedBytes;
+                change.visitMark = mark;
+            }
+        }
+        setFinalBytes(retainedBytes);
+    }
+
+    private void setFinalBytes(long byteCount) {
+        memory.chargeBytes(byteCount - finalBytes);
+        finalBytes = byteCount;
     }
 
     /** Returns whether nothing remains. */
@@ -301,6 +359,7 @@ final class ChangeModel {
         }
         change.chargedBytes = estimateBytes(spec, change.neighbors.size(), change.pairs.size());
         memory.chargeBytes(change.chargedBytes);
+        undecidedBytes += change.chargedBytes;
         change.initialPartnerCount = change.pairs.size();
         change.defectPrior = priors.getDefectProbability(spec);
         change.flakeHazard = rates.computeFlakeHazard(change);

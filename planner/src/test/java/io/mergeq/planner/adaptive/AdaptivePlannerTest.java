@@ -359,6 +359,19 @@ class AdaptivePlannerTest {
         queue.passPlannedBuilds("c0");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {40, 400})
+    void batchOfWideChangesTakesBoundedWorkAtOnce(int changeCount) {
+        PlannedQueue queue = new PlannedQueue(
+                (view, outcomes) -> new AdaptivePlanner(view, outcomes, PlannerParameters.DEFAULT), 800);
+        String[] targets =
+                IntStream.range(0, 100).mapToObj(index -> "t" + index).toArray(String[]::new);
+
+        IntStream.range(0, changeCount).forEach(index -> queue.submitChange("c" + index, targets));
+
+        assertThat(((AdaptivePlanner) queue.getPlanner()).getWorkCount()).isLessThan(2_200_000);
+    }
+
     @Test
     void preemptsTheDoomedBuildsBehindAFailureInOneRound() {
         PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 800);
