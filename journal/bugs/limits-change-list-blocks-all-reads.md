@@ -1,15 +1,14 @@
-# `cancel --author` fails on a backlog with shared targets, because listing is quadratic (open)
+# `cancel --author` failed on a backlog with shared targets, because listing was quadratic
 
-**Found by** a model that tested real processes. No fix was tried.
+**Found by** a model that tested real processes.
 
-**Trigger:** 10,000 pending changes of one author share 200 targets, like edits of a library with 200 dependents. An administrator runs `mergeq cancel --author bot`, the documented remedy for a burst.
+**How it showed.** With 10,000 pending changes that shared 200 targets, `mergeq cancel --author` exited with status 3 and cancelled nothing. Reads of other queues waited 5 to 11 s.
 
-**Expected:** they are cancelled. **Got:** exit status 3, "no coordinator served the request", and nothing is cancelled. Each retry occupies another coordinator's only `mergeq-read` thread, so reads of other queues wait 5 to 11 s. With 700 changes of 10,000 targets, one page took over 30 s, the next read got 429, and `change-search` took 12 s.
+**Cause.** Each row counts its dependencies, and that visited every earlier change once for each shared target: 2 billion steps for the last page.
 
-**Repeated:** 2 of 2. **Control** (one shared target): all are cancelled.
+**Fix.** Targets with the same changes share one queue, and `ConflictSearch` stops when nothing remains to be found: see [bounded work](../bounded-work.md). Some shapes remain costly, so a page also
+ends after 20 million steps. The counts are still exact; a cap on them was not needed.
 
-**Cause:** `ChangeMapper.toSummary` calls `Conflicts.countDependencies` for every row. That visits every earlier change once for each target, so a page costs rows × targets × backlog: 2 billion steps for the last one.
+**Cost.** A page can have fewer changes than `limit` and still have a `next_cursor`. The client of 0.6 already follows the cursor.
 
-**Fix to try:** stop counting at a cap, or when the longest target queue already holds all earlier changes. End a page after a work limit, and let `cancel --author` read only ids.
-
-**Test.** `known-bugs/limits-change-list-blocks-all-reads.py` is expected to fail.
+**Test.** `BoundedWorkTest` counts the steps at 50 and 500 targets, and `ReadRoutesTest.pageEndsEarlyWhenItsDependenciesAreCostlyToCount` those of a page.

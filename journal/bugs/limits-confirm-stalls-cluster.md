@@ -1,15 +1,16 @@
-# `confirm` after a restore stalls all queues and fails (open)
+# `confirm` after a restore stalled all queues and failed
 
-**Found by** a model that tested real processes. No fix was tried.
+**Found by** a model that tested real processes.
 
-**Trigger:** the documented restore, with a budget of 8,000. The backup has 3,000 pending changes on one target. 2,000 later submissions on that target are repeated and get builds. An administrator runs `mergeq confirm --all-queues`.
+**How it showed.** With 3,000 restored changes on one target and 2,000 later ones that had builds, `mergeq confirm --all-queues` exited with status 3, and no queue accepted a
+submission for 25 to 29 s.
 
-**Expected:** it succeeds, and other queues keep working. **Got:** exit status 3, and no queue accepted a submission for 25 to 29 s; the state thread used 11 s of CPU time. With the default budget, 10,000 restored and 500 later changes, the stall was 20 s and 6,010 stayed unconfirmed.
+**Cause.** Each returning change moved by itself. It listed every passed change, copied a set in each of their builds, and added an entry for each to the `OmissionIndex`.
+Time and memory were the product of both numbers, on every replica. Urgent stacks and requeued stacks took the same path.
 
-**Repeated:** 3 of 3. **Control** (later changes on another target): no stall.
+**Fix.** `MoveBatch` reads and updates a passed change once for all moves of a transition, and a request is divided among log entries by its number of targets: see
+[bounded work](../bounded-work.md). The same scenario now delays another queue by up to 1 s, and the state thread uses under 0.5 s.
 
-**Cause:** `QueueOrder.endDueDisplacements` moves the 1,000 changes of a request one at a time. For each, `MoveManager.reverseEdges` copies a `SequenceSet` in every build of every passed change (`Build.addDependencies`, `OmissionIndex.addOmissions`). One transition therefore costs released changes × later builds, on every replica. Every return of held changes uses this path.
+**Cost.** No format or result changes. A landing reads each head whose builds omit over 256 changes. The client waits up to 20 s longer for one coordinator's answer to `confirm --all`.
 
-**Fix to try:** move all due changes together, and update each build once with the whole set.
-
-**Test.** `known-bugs/limits-confirm-stalls-cluster.py` is expected to fail.
+**Test.** `BoundedWorkTest` counts the steps of a confirmation and of an urgent stack at 100 and 1,000 changes.

@@ -26,7 +26,8 @@ record LoadShape(
         int failedTestCount,
         int budget,
         int maxGroupSize,
-        boolean startsWithWorkers) {
+        boolean startsWithWorkers,
+        double lowPriorityShare) {
 
     static LoadShape drawShape(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
@@ -42,7 +43,8 @@ record LoadShape(
                 drawValue(random, 0, 1, 32),
                 drawValue(random, 32, 800, 8_000),
                 drawValue(random, 1, 32, 32),
-                random.nextBoolean());
+                random.nextBoolean(),
+                drawValue(random, 0.0, 0.0, 0.5));
     }
 
     /** Each call returns new strings, as a decoded request has. */

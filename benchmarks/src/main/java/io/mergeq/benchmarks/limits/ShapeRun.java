@@ -1,6 +1,7 @@
 package io.mergeq.benchmarks.limits;
 
 import com.google.common.collect.Lists;
+import io.mergeq.coordinator.submission.ChangeBatches;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.model.BuildReport;
@@ -10,6 +11,7 @@ import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.FailedTest;
 import io.mergeq.core.model.Payload;
+import io.mergeq.core.model.Priority;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.QueueSettings;
 import io.mergeq.core.model.SessionId;
@@ -42,7 +44,7 @@ final class ShapeRun {
     private static final int MAX_BATCH_TARGET_COUNT = 200_000;
     private static final long MAX_PENDING_BYTES = 3L << 28;
 
-    /** The reports or cancellations that arrive together. */
+    /** The reports or urgencies that arrive together. */
     private static final int ENTRY_SIZE = 16;
 
     private final LoadShape shape;
@@ -55,6 +57,7 @@ final class ShapeRun {
             new Operation("results", this::finishBuilds),
             new Operation("results", this::finishBuilds),
             new Operation("urgent", this::toggleUrgency),
+            new Operation("many urgent", this::makeBacklogUrgent),
             new Operation("cancel", this::cancelChanges),
             new Operation("confirm", this::restoreAndConfirm),
             new Operation("resume", this::pauseAndResume),
@@ -171,7 +174,14 @@ final class ShapeRun {
             String target = targets.get(0);
             defectiveTargets.put(id, target.equals(ChangeSpec.ALL_TARGETS) ? "//" + id + ":test" : target);
         }
-        return new ChangeSpec(id, "author", id.value(), targets, 50, parent == null ? null : parent.id());
+        return new ChangeSpec(
+                id,
+                "author",
+                id.value(),
+                targets,
+                50,
+                parent == null ? null : parent.id(),
+                random.nextDouble() < shape.lowPriorityShare() ? Priority.LOW : Priority.NORMAL);
     }
 
     /** Finishes every build that holds a slot, in a random order, within one build duration. */
@@ -226,9 +236,19 @@ final class ShapeRun {
         }
     }
 
+    private void makeBacklogUrgent() {
+        for (List<ChangeId> entry : Lists.partition(Lists.reverse(listUndecidedIds()), ENTRY_SIZE)) {
+            if (hasTime()) {
+                cluster.advanceTime(1_000);
+                applyToFirstQueue(entry, id -> new Control.SetChangeUrgent(id, true, ACTOR));
+            }
+        }
+    }
+
     private void cancelChanges() {
         List<ChangeId> ids = listUndecidedIds();
-        for (List<ChangeId> entry : Lists.partition(ids.subList(0, Math.min(ids.size() / 10, 64)), ENTRY_SIZE)) {
+        for (List<ChangeId> entry :
+                ChangeBatches.divideChanges(getQueue(0), ids.subList(0, Math.min(ids.size() / 2, MAX_BATCH_SIZE)))) {
             applyToFirstQueue(entry, id -> new Command.CancelChange(id, ACTOR, true));
         }
     }
@@ -239,7 +259,7 @@ final class ShapeRun {
         applyToFirstQueue(new Control.RequireConfirmation(ACTOR));
         submitChanges(0, Math.min(restoredIds.size(), shape.budget()), 1);
         cluster.completePlanning(System.nanoTime() + operationTimeoutNs);
-        for (List<ChangeId> ids : Lists.partition(restoredIds, MAX_BATCH_SIZE)) {
+        for (List<ChangeId> ids : ChangeBatches.divideChanges(getQueue(0), restoredIds)) {
             applyToFirstQueue(new Control.ConfirmChanges(ids, ACTOR));
         }
     }
