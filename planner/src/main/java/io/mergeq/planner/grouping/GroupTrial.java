@@ -41,7 +41,7 @@ final class GroupTrial {
         for (QueueEvent event : transition.events()) {
             if (event instanceof QueueEvent.BuildFinished finished
                     && finished.build().members().size() > 1
-                    && load.needsTrial()) {
+                    && load.isTrialUseful()) {
                 observeProbe(finished, transition.timeMs());
             }
         }

@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether a queue is overloaded. Its <i>load</i> is the share of its slots that one build of each arriving change would take. An
  * overload begins with a high load in every third of a window, or on a small farm with a backlog. It ends only at much lower values of both.
+ *
+ * <p>A large farm does not wait for the whole window during a <i>surge</i>: arrivals that exceed its slots throughout a shorter window, and
+ * have left a backlog that single builds would delay as much as groups do. Its {@link GroupTrial} starts with those arrivals, so that the
+ * result is known by then. See journal/surges.md.
  */
 final class OverloadMonitor {
     /** In build durations. A small farm has a longer window, so that it covers enough arrivals. */
@@ -53,6 +57,12 @@ final class OverloadMonitor {
     /** A smaller farm has no slots to spare for a trial, and lands any backlog in groups. */
     private static final int MIN_LARGE_CAPACITY = 64;
 
+    /** In build durations. */
+    private static final double SURGE_WINDOW = 1.5;
+
+    private static final double MIN_SURGE_LOAD = 1.2;
+    private static final double MIN_SURGE_CHANGES_PER_SLOT = 2.2;
+
     private record Arrival(long timeMs, int slotCount) {}
 
     private final QueueView queue;
@@ -67,6 +77,11 @@ final class OverloadMonitor {
     private boolean isOverloaded;
     private boolean isLoadHigh;
     private boolean needsTrial;
+    private boolean isTrialUseful;
+
+    /** Whether groups wait for a trial at any load, because one has failed, or has begun ahead of the overload. */
+    private boolean isTrialMandatory;
+
     private @Nullable GroupDurations trialDurations;
     private long highLoadSinceMs = Long.MIN_VALUE;
     private long highLoadUntilMs = Long.MIN_VALUE;
@@ -104,8 +119,10 @@ final class OverloadMonitor {
     void suspendGroups(long nowMs) {
         nextGroupTrialAtMs = nowMs + Math.round(GROUP_RETRY_INTERVAL * getTimeScaleMs());
         trialDurations = null;
+        isTrialMandatory = true;
         canGroupsHelp = false;
         needsTrial = false;
+        isTrialUseful = false;
     }
 
     /** Returns whether {@code timeMs} lies in the latest period in which the arrivals, and not only a backlog, overloaded the queue. */
@@ -113,15 +130,21 @@ final class OverloadMonitor {
         return timeMs > highLoadSinceMs && (isLoadHigh || timeMs <= highLoadUntilMs);
     }
 
-    /** Returns whether groups must wait for a {@link GroupTrial}. A queue that single builds serve far too slowly has nothing to lose. */
+    /** Returns whether groups must wait for a {@link GroupTrial}. A queue that is suddenly far too slow does not. */
     boolean needsTrial() {
         return needsTrial;
+    }
+
+    /** Returns whether groups wait for a trial, or a surge may have begun. */
+    boolean isTrialUseful() {
+        return isTrialUseful;
     }
 
     /** Records that a trial has shown groups to be fast enough, and that it has measured {@code durations}. */
     void endTrial(GroupDurations durations) {
         trialDurations = durations;
         needsTrial = false;
+        isTrialUseful = false;
     }
 
     /** Returns the initial model of durations for a new {@link GroupPlanner}. */
@@ -182,16 +205,10 @@ final class OverloadMonitor {
             arrivals.remove();
         }
         windowMs = Math.min(windowMs, Math.max(scaleMs, (double) nowMs - firstArrivalAtMs));
-        double[] slotCounts = new double[WINDOW_PART_COUNT];
-        for (Arrival arrival : arrivals) {
-            int index = (int) (WINDOW_PART_COUNT * Math.max(0, nowMs - arrival.timeMs) / windowMs);
-            if (index < WINDOW_PART_COUNT) {
-                slotCounts[index] += arrival.slotCount;
-            }
-        }
-        double loadPerSlot = WINDOW_PART_COUNT * scaleMs / windowMs / capacity;
-        arrivalLoad = slotCounts[0] * loadPerSlot;
-        double sustainedLoad = Arrays.stream(slotCounts).min().orElseThrow() * loadPerSlot;
+        double[] loads = computeLoads(nowMs, windowMs, capacity / scaleMs);
+        double[] surgeLoads = computeLoads(nowMs, SURGE_WINDOW * scaleMs, capacity / scaleMs);
+        arrivalLoad = loads[0];
+        double sustainedLoad = Arrays.stream(loads).min().orElseThrow();
         long changeCount = queue.getPendingChanges().size()
                 + queue.getMainline().streamHeldChanges(HoldReason.UNVERIFIED).count();
         canGroupsHelp = nowMs >= nextGroupTrialAtMs && (capacity <= MAX_OPAQUE_CAPACITY || !areFailuresOpaque());
@@ -200,21 +217,51 @@ final class OverloadMonitor {
         boolean isLargeFarm = capacity >= MIN_LARGE_CAPACITY;
         // A large farm drains a backlog sooner without groups, and then keeps the order of acceptance.
         boolean hasBacklog = backlog > 1 && !isLargeFarm;
-        boolean hasRecentLoad = Math.max(arrivalLoad, slotCounts[1] * loadPerSlot) > endLoad;
+        boolean hasRecentLoad = Math.max(arrivalLoad, loads[1]) > endLoad;
+        // The latest third of the window may still be high after the load has ended.
+        boolean hasSustainedLoad = sustainedLoad > parameters.overloadThreshold
+                && (!isLargeFarm || surgeLoads[0] > parameters.overloadThreshold);
+        boolean hasSurge = isLargeFarm
+                && trialDurations != null
+                && Arrays.stream(surgeLoads).allMatch(load -> load > MIN_SURGE_LOAD)
+                && changeCount > MIN_SURGE_CHANGES_PER_SLOT * capacity;
         isOverloaded = isOverloaded
                 ? changeCount > 0 && (hasRecentLoad || backlog > END_BACKLOG_SHARE)
-                : changeCount >= MIN_CHANGE_COUNT && (sustainedLoad > parameters.overloadThreshold || hasBacklog);
+                : changeCount >= MIN_CHANGE_COUNT && (hasSustainedLoad || hasSurge || hasBacklog);
         boolean wasLoadHigh = isLoadHigh;
-        isLoadHigh =
-                isLargeFarm ? isOverloaded : isLoadHigh ? hasRecentLoad : sustainedLoad > parameters.overloadThreshold;
+        isLoadHigh = isLargeFarm ? isOverloaded : isLoadHigh ? hasRecentLoad : hasSustainedLoad;
         if (isLoadHigh && !wasLoadHigh) {
-            highLoadSinceMs = isLargeFarm ? nowMs - Math.round(windowMs) : nowMs;
+            highLoadSinceMs =
+                    isLargeFarm ? nowMs - Math.round(hasSustainedLoad ? windowMs : SURGE_WINDOW * scaleMs) : nowMs;
         }
         highLoadUntilMs = isLoadHigh ? nowMs : highLoadUntilMs;
         needsTrial = isOverloaded()
                 && trialDurations == null
                 && isLargeFarm
-                && (nextGroupTrialAtMs > Long.MIN_VALUE || (sustainedLoad < parameters.maxTrialLoad && backlog < 1));
+                && (isTrialMandatory || (sustainedLoad < parameters.maxTrialLoad && backlog < 1));
+        // A burst looks like the start of a surge, so it may cost a few probes.
+        boolean maySurge = !isOverloaded
+                && canGroupsHelp
+                && isLargeFarm
+                && trialDurations == null
+                && durationMs.getMean() > 0
+                && nowMs - firstArrivalAtMs > SURGE_WINDOW * scaleMs
+                && Math.max(surgeLoads[0], arrivalLoad) > parameters.overloadThreshold;
+        isTrialUseful = needsTrial || maySurge;
+        isTrialMandatory |= maySurge;
+    }
+
+    /** Returns the load in each part of the {@code windowMs} before {@code nowMs}, latest first, on slots that finish {@code buildsPerMs}. */
+    private double[] computeLoads(long nowMs, double windowMs, double buildsPerMs) {
+        double[] loads = new double[WINDOW_PART_COUNT];
+        double loadPerSlot = WINDOW_PART_COUNT / windowMs / buildsPerMs;
+        for (Arrival arrival : arrivals) {
+            int index = (int) (WINDOW_PART_COUNT * Math.max(0, nowMs - arrival.timeMs) / windowMs);
+            if (index < WINDOW_PART_COUNT) {
+                loads[index] += arrival.slotCount * loadPerSlot;
+            }
+        }
+        return loads;
     }
 
     private Arrival createArrival(ChangeSpec spec, long timeMs) {

@@ -147,7 +147,7 @@ public final class RegimePlanner implements Planner {
     }
 
     private boolean isTrialDue(long nowMs) {
-        return load.needsTrial()
+        return load.isTrialUseful()
                 && nowMs >= nextTrialAtMs
                 && !(planner instanceof GroupPlanner)
                 && allowsGroups()
