@@ -77,6 +77,9 @@ public final class QueuesBenchmark implements Callable<Integer> {
     @Option(names = "--seconds", description = "The duration of each phase under load.")
     private int durationS = 180;
 
+    @Option(names = "--steady-seconds", description = "The duration of the phase without faults, instead of --seconds.")
+    private Optional<Integer> steadyDurationS = Optional.empty();
+
     @Option(names = "--idle-seconds", description = "How long to measure the idle cluster; 0 skips that.")
     private int idleDurationS = 130;
 
@@ -194,7 +197,7 @@ public final class QueuesBenchmark implements Callable<Integer> {
         List<NodeUsage> usage =
                 cluster.listNodes().stream().map(NodeUsage::read).toList();
         repositories.clearRequests();
-        runPhase("steady", load, duration, Duration.ZERO);
+        runPhase("steady", load, Duration.ofSeconds(steadyDurationS.orElse(durationS)), Duration.ZERO);
         usage.forEach(node -> System.out.println("  " + node.describeUsageSince()));
         System.out.printf("  %d requests to the repositories%n", repositories.countRequests());
         killLeader(cluster, load, duration);
