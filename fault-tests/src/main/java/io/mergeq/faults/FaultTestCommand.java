@@ -21,7 +21,9 @@ import picocli.CommandLine.Option;
             GitFaultsCommand.class,
             TeamCiCommand.class,
             GroupsCommand.class,
-            LoadCommand.class
+            LoadCommand.class,
+            GitRepositoryCommand.class,
+            GitLoadCommand.class
         })
 public final class FaultTestCommand {
     @Option(

@@ -33,11 +33,19 @@ final class PinnedClient {
     private final QueueClient client;
     private final String idPrefix = UUID.randomUUID() + "-";
     private final AtomicReference<String> latestChange;
+    private final Mode mode;
     private final Random random;
 
-    PinnedClient(ClientConfig config, URI url, AtomicReference<String> latestChange, Random random) {
+    /** A cluster with a repository refuses this client's simulated changes. */
+    enum Mode {
+        READ_WRITE,
+        READ_ONLY
+    }
+
+    PinnedClient(ClientConfig config, URI url, AtomicReference<String> latestChange, Mode mode, Random random) {
         this.client = QueueClient.forCoordinator(config, url, Duration.ZERO);
         this.latestChange = latestChange;
+        this.mode = mode;
         this.random = random;
     }
 
@@ -64,10 +72,10 @@ final class PinnedClient {
     private void sendRequest(HistoryRecorder history, String newId) {
         String id = Objects.requireNonNull(latestChange.get());
         int percentile = random.nextInt(100);
-        if (percentile < SUBMIT_PERCENT) {
+        if (mode == Mode.READ_WRITE && percentile < SUBMIT_PERCENT) {
             latestChange.set(newId);
             history.recordRequest(Operation.SUBMIT, newId, () -> client.submitChange(createIndependentChange(newId)));
-        } else if (percentile < SUBMIT_PERCENT + CANCEL_PERCENT) {
+        } else if (mode == Mode.READ_WRITE && percentile < SUBMIT_PERCENT + CANCEL_PERCENT) {
             history.recordRequest(Operation.CANCEL, id, () -> client.cancelChange(id));
         } else if (random.nextBoolean()) {
             history.recordRequest(Operation.READ_CHANGE, id, () -> client.getChange(id));

@@ -10,6 +10,7 @@ import io.mergeq.cli.replay.Replay;
 import io.mergeq.cli.replay.ReplayOptions;
 import io.mergeq.cli.replay.ReplayResult;
 import io.mergeq.config.ClientConfig;
+import io.mergeq.faults.git.WorkloadBranches;
 import io.mergeq.simulator.generator.LoadParameter;
 import io.mergeq.simulator.generator.Profile;
 import io.mergeq.simulator.generator.WorkloadGenerator;
@@ -77,16 +78,52 @@ final class RecordedLoad {
         QueueClient client = new QueueClient(config, Replay.RETRY_TIMEOUT);
         ReplayOptions options = new ReplayOptions(speedup, null, directory.resolve("history-replay.jsonl"));
         AtomicReference<ReplayResult> result = new AtomicReference<>();
+        runClients(
+                config,
+                workload,
+                directory,
+                new AtomicReference<>("none"),
+                PinnedClient.Mode.READ_WRITE,
+                () -> result.set(new Replay(client, workload, options, warnings).runWorkload()),
+                faults);
+        return Objects.requireNonNull(result.get());
+    }
+
+    /** Like {@link #runLoad}, on a cluster with a repository. */
+    void runBranchLoad(ClientConfig config, Workload workload, WorkloadBranches branches, Path directory)
+            throws IOException, InterruptedException {
+        QueueClient client = new QueueClient(config, Replay.RETRY_TIMEOUT);
         AtomicReference<String> latestChange = new AtomicReference<>("none");
+        runClients(
+                config,
+                workload,
+                directory,
+                latestChange,
+                PinnedClient.Mode.READ_ONLY,
+                () -> branches.runWorkload(
+                        client, speedup, directory.resolve("history-branches.jsonl"), latestChange::set),
+                () -> {});
+    }
+
+    private void runClients(
+            ClientConfig config,
+            Workload workload,
+            Path directory,
+            AtomicReference<String> latestChange,
+            PinnedClient.Mode mode,
+            FaultInjector.Action replay,
+            FaultInjector.Action faults)
+            throws IOException, InterruptedException {
+        QueueClient client = new QueueClient(config, Replay.RETRY_TIMEOUT);
         CountDownLatch replayEnded = new CountDownLatch(1);
         try (TaskGroup tasks = new TaskGroup()) {
             tasks.startTask(() -> {
-                result.set(new Replay(client, workload, options, warnings).runWorkload());
+                replay.run();
                 replayEnded.countDown();
             });
             for (int index = 0; index < config.urls().size(); index++) {
                 PinnedClient pinned =
-                        new PinnedClient(config, config.urls().get(index), latestChange, new Random(seed + index));
+                        new PinnedClient(config, config.urls().get(index), latestChange, mode, new Random(seed + index));
                 Path historyFile = directory.resolve("history-pinned-" + (index + 1) + ".jsonl");
                 tasks.startTask(() -> pinned.sendRequests(historyFile, replayEnded));
             }
@@ -99,7 +136,6 @@ final class RecordedLoad {
         // After a timeout, the check of the saved log reports the changes and slots that remain.
         Polling.waitUntil(() -> EventSource.isIdle(client.getQueueSummary()), computeProgressTimeout());
         RecordDirectory.saveEventLog(client, directory);
-        return Objects.requireNonNull(result.get());
     }
 
     /** Waits for {@code replayEnded}. If the queue stalls or drains too slowly, saves the event log and throws. */

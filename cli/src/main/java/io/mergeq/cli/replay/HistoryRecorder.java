@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the history of a client that has one request in flight at a time. It is thread-safe, and flushes each line so
+ * Writes the history of a client that has one request in flight for each change. It is thread-safe, and flushes each line so
  * that a killed client leaves a usable file.
  */
 public final class HistoryRecorder implements Closeable {

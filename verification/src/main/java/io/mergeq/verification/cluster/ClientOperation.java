@@ -30,13 +30,13 @@ record ClientOperation(Path file, long requestMs, ClientHistoryEntry response) {
                 case REQUEST -> openRequests.add(entry);
                 case VERDICT -> operations.add(new ClientOperation(file, Long.MIN_VALUE, entry));
                 case RESPONSE -> {
-                    ClientHistoryEntry request = openRequests.poll();
-                    if (request == null
-                            || request.operation() != entry.operation()
-                            || !Objects.equals(request.change(), entry.change())) {
-                        throw new IllegalArgumentException(
-                                "a response must follow a request with the same operation and change");
-                    }
+                    ClientHistoryEntry request = openRequests.stream()
+                            .filter(open -> open.operation() == entry.operation()
+                                    && Objects.equals(open.change(), entry.change()))
+                            .findFirst()
+                            .orElseThrow(() -> new IllegalArgumentException(
+                                    "a response must follow a request with the same operation and change"));
+                    openRequests.remove(request);
                     operations.add(new ClientOperation(file, request.timeMs(), entry));
                 }
             }

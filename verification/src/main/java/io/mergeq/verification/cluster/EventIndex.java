@@ -246,7 +246,7 @@ public final class EventIndex {
                 && !restoresByTimeMs.containsKey(build.releasedAtMs);
     }
 
-    List<LogEntry> listLandings() {
+    public List<LogEntry> listLandings() {
         return changes.values().stream()
                 .filter(change -> change.state == ChangeState.LANDED)
                 .map(change -> Objects.requireNonNull(change.verdict))
