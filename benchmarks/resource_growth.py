@@ -13,7 +13,9 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-HEAP_USED_KIB = re.compile(r"(\d+)K used$|generation +total \d+K, used (\d+)K|heap +total \d+K, used (\d+)K", re.MULTILINE)
+# Shenandoah prints "804M used", and the other collectors "total 8K, used 4K" for each generation.
+HEAP_USED = re.compile(r"(?:committed, |total \d+K, used )(\d+)([KMG])")
+MIB_PER_UNIT = {"K": 1 / 1024, "M": 1, "G": 1024}
 
 
 def find_nodes(directory: Path) -> Iterator[tuple[int, Path]]:
@@ -33,7 +35,7 @@ def read_output(*command: object) -> str:
 
 def sample_node(pid: int, directory: Path) -> dict[str, object]:
     read_output("jcmd", pid, "GC.run")
-    heap_sizes_kib = [int("".join(groups)) for groups in HEAP_USED_KIB.findall(read_output("jcmd", pid, "GC.heap_info"))]
+    heap_sizes = HEAP_USED.findall(read_output("jcmd", pid, "GC.heap_info"))
     status = Path(f"/proc/{pid}/status").read_text()
     paths = [path for path in [*directory.glob("data/*"), *directory.iterdir()] if path.name != "data"]
     disk_lines = [line.split("\t") for line in read_output("du", "-sk", *paths).splitlines()]
@@ -41,7 +43,7 @@ def sample_node(pid: int, directory: Path) -> dict[str, object]:
         "time_s": round(time.time()),
         "node": directory.name,
         "pid": pid,
-        "heap_mib": round(sum(heap_sizes_kib) / 1024, 1),
+        "heap_mib": round(sum(int(size) * MIB_PER_UNIT[unit] for size, unit in heap_sizes), 1),
         "resident_mib": int(re.findall(r"VmRSS:\s*(\d+)", status)[0]) // 1024,
         "thread_count": int(re.findall(r"Threads:\s*(\d+)", status)[0]),
         "descriptor_count": len(list(Path(f"/proc/{pid}/fd").iterdir())),

@@ -33,6 +33,7 @@ import io.mergeq.coordinator.queues.NodeContext;
 import io.mergeq.coordinator.queues.NodeDirectories;
 import io.mergeq.coordinator.queues.QueueDirectory;
 import io.mergeq.coordinator.queues.QueueSupervisor;
+import io.mergeq.coordinator.rpc.ClonePermitEndpoint;
 import io.mergeq.coordinator.rpc.PeerClient;
 import io.mergeq.coordinator.rpc.PeerEndpoint;
 import io.mergeq.coordinator.rpc.SubmoduleEndpoint;
@@ -165,6 +166,7 @@ public final class CoordinatorNode implements AutoCloseable {
                     config.dataDirectory().resolve("submodule-probe"));
             addCloseAction(submodules::close);
             workers.addService(submodules);
+            workers.addService(new ClonePermitEndpoint());
         });
         workers.addService(new JobClaimEndpoint(config.credentials(), controller.getQueueService()));
         ClusterLogStore logs =

@@ -1,10 +1,9 @@
 package io.mergeq.faults;
 
-import io.mergeq.cli.verify.VerificationOutput;
-import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.ClientOptions;
-import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.verify.VerificationOutput;
 import io.mergeq.faults.git.WorkloadBranches;
 import io.mergeq.faults.git.WorkloadRepository;
 import io.mergeq.simulator.workload.Workload;
@@ -17,7 +16,6 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code fault-tests/run git-load}. */
@@ -49,7 +47,8 @@ final class GitLoadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Workload workload = WorkloadFile.readWorkload(workloadFile);
-        WorkloadBranches branches = new WorkloadBranches(workload, new WorkloadRepository(repositoryDirectory, workload));
+        WorkloadBranches branches =
+                new WorkloadBranches(workload, new WorkloadRepository(repositoryDirectory, workload));
         load.runBranchLoad(
                 clientOptions.loadConfig(), workload, branches, RecordDirectory.createEmptyDirectory(outputDirectory));
         RunRecords records = RecordDirectory.readRecords(outputDirectory);

@@ -122,8 +122,8 @@ final class RecordedLoad {
                 replayEnded.countDown();
             });
             for (int index = 0; index < config.urls().size(); index++) {
-                PinnedClient pinned =
-                        new PinnedClient(config, config.urls().get(index), latestChange, mode, new Random(seed + index));
+                PinnedClient pinned = new PinnedClient(
+                        config, config.urls().get(index), latestChange, mode, new Random(seed + index));
                 Path historyFile = directory.resolve("history-pinned-" + (index + 1) + ".jsonl");
                 tasks.startTask(() -> pinned.sendRequests(historyFile, replayEnded));
             }

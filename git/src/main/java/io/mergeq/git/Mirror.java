@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
@@ -56,6 +57,7 @@ public final class Mirror {
                         new CompleteCommits(() -> scheduler.getReportCount() + repair.getGeneration()),
                         new RemoteReadLimiter(maxReadsPerSecond.orElse(Integer.MAX_VALUE)),
                         new ReentrantLock(true),
+                        new AtomicReference<>(CloneLimiter.NONE),
                         new ConcurrentHashMap<>()));
         this.allowsPushes = true;
     }
@@ -102,6 +104,16 @@ public final class Mirror {
     /** Limits all views of this mirror to one fetch or ref listing a second while {@code condition} holds. */
     public void restrictReadsWhile(BooleanSupplier condition) {
         fetcher.getReadLimiter().restrictReadsWhile(condition);
+    }
+
+    /** Runs the first fetch of each mainline through {@code limiter}, in all views of this mirror. */
+    public void limitClones(CloneLimiter limiter) {
+        fetcher.limitClones(limiter);
+    }
+
+    /** Returns false if the next fetch would be a clone. */
+    public boolean hasMainline() throws GitException {
+        return fetcher.hasMainline();
     }
 
     /** Returns a view of this mirror whose commands get a third of the usual share of a busy CPU. */

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -39,6 +40,7 @@ final class MirrorFetcher {
             CompleteCommits completeCommits,
             RemoteReadLimiter readLimiter,
             ReentrantLock cloneLock,
+            AtomicReference<CloneLimiter> cloneLimiter,
             Map<String, BranchState> statesByBranch) {}
 
     /**
@@ -144,6 +146,14 @@ final class MirrorFetcher {
                 .requireSuccess();
     }
 
+    boolean hasMainline() throws GitException {
+        return !mirror.getGit().runCommand("for-each-ref", mainlineRef).output().isEmpty();
+    }
+
+    void limitClones(CloneLimiter limiter) {
+        shared.cloneLimiter.set(limiter);
+    }
+
     RemoteReadLimiter getReadLimiter() {
         return shared.readLimiter;
     }
@@ -231,15 +241,13 @@ final class MirrorFetcher {
                 .toList();
         // With --keep even a small clone is stored as a pack, which git syncs. Without a commit graph, which
         // git otherwise writes only in a garbage collection, each search for a merge base parses commits.
-        return mirror.getGit().runCommand("for-each-ref", mainlineRef).output().isEmpty()
-                ? GitTask.runWithLock(
+        GitTask<GitResult> clone = () ->
+                runFetch(mirror.getRemoteGit().withTimeout(CLONE_TIMEOUT), refspecs, "--keep", "--write-commit-graph");
+        return hasMainline()
+                ? runFetch(mirror.getRemoteGit().withTimeout(FETCH_TIMEOUT), refspecs)
+                : GitTask.runWithLock(
                         shared.cloneLock,
-                        () -> runFetch(
-                                mirror.getRemoteGit().withTimeout(CLONE_TIMEOUT),
-                                refspecs,
-                                "--keep",
-                                "--write-commit-graph"))
-                : runFetch(mirror.getRemoteGit().withTimeout(FETCH_TIMEOUT), refspecs);
+                        () -> Objects.requireNonNull(shared.cloneLimiter.get()).runClone(clone));
     }
 
     private GitResult runFetch(Git git, List<String> refspecs, String... options) throws GitException {

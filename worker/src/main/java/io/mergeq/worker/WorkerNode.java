@@ -37,7 +37,7 @@ public final class WorkerNode implements AutoCloseable {
             throws IOException {
         this.activityLog = new ActivityLog(config.dataDirectory(), Clock.systemUTC(), loop);
         this.transport = new GrpcCoordinatorTransport(loop, config);
-        BuildExecutor executor = createExecutor(config, isReadOnlyVerified);
+        BuildExecutor executor = createExecutor(config, isReadOnlyVerified, jobLimits.isPresent());
         this.worker = new Worker(
                 config.name(),
                 config.slots(),
@@ -54,7 +54,8 @@ public final class WorkerNode implements AutoCloseable {
                         sessionIds));
     }
 
-    private BuildExecutor createExecutor(WorkerConfig config, boolean isReadOnlyVerified) throws IOException {
+    private BuildExecutor createExecutor(WorkerConfig config, boolean isReadOnlyVerified, boolean isJob)
+            throws IOException {
         if (config.build().isEmpty()) {
             return new SimulatedExecutor(loop);
         }
@@ -70,6 +71,11 @@ public final class WorkerNode implements AutoCloseable {
                 !config.hasOnlyLocalCoordinators()));
         if (!isReadOnlyVerified) {
             executor.requireOwnPushCheck();
+        }
+        executor.limitClones(url -> new ClonePermitClient(() -> GrpcCoordinatorTransport.createChannels(config), url));
+        // The first build of a job is already waiting, and may belong to another repository.
+        if (!isJob) {
+            executor.startFirstClone();
         }
         return executor;
     }

@@ -1,11 +1,11 @@
 package io.mergeq.faults.git;
 
-import io.mergeq.api.events.LogEntry;
 import com.google.common.collect.Sets;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.client.QueueClient;
+import io.mergeq.api.events.LogEntry;
 import io.mergeq.cli.replay.HistoryRecorder;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;

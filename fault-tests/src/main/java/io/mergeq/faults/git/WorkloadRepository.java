@@ -123,7 +123,8 @@ public final class WorkloadRepository {
                 history.append("reset refs/tags/v" + number + "\nfrom " + MAINLINE_REF + "\n");
             }
             if (number % COMMITS_PER_OLD_BRANCH == 0) {
-                history.append(formatCommit("refs/heads/old/" + number, timeS, MAINLINE_REF, Map.of("NOTES", "Draft\n")));
+                history.append(
+                        formatCommit("refs/heads/old/" + number, timeS, MAINLINE_REF, Map.of("NOTES", "Draft\n")));
             }
         }
         importCommits(history.toString());
@@ -174,7 +175,8 @@ public final class WorkloadRepository {
     Map<String, String> createAddedFiles(WorkloadChange change) {
         String content = Math.round(change.simulation().durationS() * 1e3) + " "
                 + Math.round(change.simulation().flakeProbability() * 1e6) + "\n"
-                + (change.id() + "\n").repeat(change.linesChanged() / change.targets().size());
+                + (change.id() + "\n")
+                        .repeat(change.linesChanged() / change.targets().size());
         Map<String, String> files = new TreeMap<>();
         change.targets().forEach(target -> files.put(getDirectory(target) + "/" + change.id() + ".change", content));
         for (Defect defect : change.simulation().defects()) {
@@ -188,7 +190,8 @@ public final class WorkloadRepository {
     }
 
     private String getChangePath(String id) {
-        return getDirectory(Objects.requireNonNull(changesById.get(id)).targets().get(0)) + "/" + id + ".change";
+        return getDirectory(
+                        Objects.requireNonNull(changesById.get(id)).targets().get(0)) + "/" + id + ".change";
     }
 
     private String getDirectory(String target) {
@@ -197,7 +200,8 @@ public final class WorkloadRepository {
 
     private Map<String, String> createBuildFiles() {
         double meanDurationMs = workload.changes().stream()
-                .collect(Collectors.averagingDouble(change -> change.simulation().durationS() * 1e3));
+                .collect(
+                        Collectors.averagingDouble(change -> change.simulation().durationS() * 1e3));
         String targets = directoriesByTarget.values().stream()
                 .map(name -> "- {name: " + name + ", paths: [" + name + "]}\n")
                 .collect(Collectors.joining("", "format: mergeq-targets/1\ntargets:\n", ""));

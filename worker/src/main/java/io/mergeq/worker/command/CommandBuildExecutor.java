@@ -10,6 +10,10 @@ import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.BuildReport;
 import io.mergeq.core.model.BuildRequest;
 import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.BuildSource;
+import io.mergeq.git.CloneLimiter;
+import io.mergeq.git.Git;
+import io.mergeq.git.GitException;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.logs.LogChunk;
 import io.mergeq.protocol.session.WorkerProblem;
@@ -67,6 +71,7 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
     private final Duration fetchRetryTimeout;
     private final WorkerRepositories repositories;
     private final DiskGuard guard;
+    private volatile CompletableFuture<?> firstClone = CompletableFuture.allOf();
 
     /**
      * Creates an executor, after killing every build process that an earlier worker on {@code dataDirectory} left.
@@ -142,7 +147,10 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
 
     @Override
     public List<String> listUnreachableRepositories() {
-        return outages.listRepositories();
+        return firstClone.isDone()
+                ? outages.listRepositories()
+                : Stream.concat(Stream.of(BuildSource.DEFAULT.repository()), outages.listRepositories().stream())
+                        .toList();
     }
 
     @Override
@@ -206,6 +214,39 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
     /** Makes the fetches from the cluster's own repository wait until its remote has refused a push. It must precede the first build. */
     public void requireOwnPushCheck() {
         repositories.requireOwnPushCheck();
+    }
+
+    /** {@code limiters} maps the URL of a remote to its limiter. This call must precede the first fetch. */
+    public void limitClones(Function<String, CloneLimiter> limiters) {
+        repositories.limitClones(limiters);
+    }
+
+    /**
+     * Starts to clone the cluster's own repository unless the mirror has it, and refuses its builds meanwhile, so that no change waits
+     * for a clone. After an error it accepts them, and their fetches repeat the clone and report the error.
+     */
+    public void startFirstClone() {
+        WorkerRepository repository = repositories.getOwnRepository();
+        try {
+            if (repository.mirror().hasMainline()) {
+                return;
+            }
+        } catch (GitException e) {
+            LOGGER.warn("Cannot read the mirror: {}", e.getMessage());
+        }
+        firstClone = CompletableFuture.runAsync(() -> cloneRepository(repository), repository.fetchThreads());
+    }
+
+    private static void cloneRepository(WorkerRepository repository) {
+        String url = Git.redactCredentials(repository.url());
+        LOGGER.info("Refusing the builds of {} until it is cloned", url);
+        try {
+            repository.remoteCheck().checkRemote();
+            repository.mirror().fetchMainline();
+            LOGGER.info("Cloned {}", url);
+        } catch (GitException e) {
+            LOGGER.warn("Cannot clone {}, which the first build repeats: {}", url, e.getMessage());
+        }
     }
 
     private BuildReport runInRepository(BuildRequest request, BuildControl control, BoundedLog log, TestListener tests)

@@ -6,6 +6,7 @@ import io.mergeq.config.RepositoryUrls;
 import io.mergeq.config.SandboxConfig;
 import io.mergeq.config.WorkerRepositoryConfig;
 import io.mergeq.core.model.BuildSource;
+import io.mergeq.git.CloneLimiter;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
@@ -46,6 +47,7 @@ final class WorkerRepositories {
     private final WorkerRepository ownRepository;
     private final Map<String, Entry> entriesById = new HashMap<>();
     private volatile WorkerRepository.RemoteCheck ownPushCheck = () -> {};
+    private volatile Function<String, CloneLimiter> cloneLimiters = url -> CloneLimiter.NONE;
 
     /**
      * What each repository gets.
@@ -81,6 +83,16 @@ final class WorkerRepositories {
 
     void requireOwnPushCheck() {
         ownPushCheck = createPushCheck(config.repositoryUrl(), "build.repository_url");
+    }
+
+    /** {@code limiters} maps the URL of a remote to its limiter. This call must precede the first fetch. */
+    void limitClones(Function<String, CloneLimiter> limiters) {
+        cloneLimiters = limiters;
+        ownRepository.mirror().limitClones(limiters.apply(ownRepository.url()));
+    }
+
+    WorkerRepository getOwnRepository() {
+        return ownRepository;
     }
 
     static Path getMirrorsDirectory(Path dataDirectory) {
@@ -173,6 +185,7 @@ final class WorkerRepositories {
             if (previous != null) {
                 mirror.replaceRemoteUrl(url);
             }
+            mirror.limitClones(cloneLimiters.apply(url));
             WorkerRepository repository = new WorkerRepository(
                     url,
                     mirror,

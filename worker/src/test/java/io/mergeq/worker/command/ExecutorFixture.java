@@ -14,6 +14,7 @@ import io.mergeq.core.model.BuildRequest;
 import io.mergeq.core.model.BuildSource;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.RequiredJob;
+import io.mergeq.git.CloneLimiter;
 import io.mergeq.git.GitChange;
 import io.mergeq.loop.ThreadEventLoop;
 import io.mergeq.protocol.session.WorkerProblem;
@@ -110,6 +111,11 @@ final class ExecutorFixture implements AutoCloseable {
         } catch (InvocationTargetException e) {
             throw Objects.requireNonNull(e.getCause());
         }
+    }
+
+    void startFirstClone(CloneLimiter limiter) {
+        executor.limitClones(url -> limiter);
+        executor.startFirstClone();
     }
 
     void requireOwnPushCheck() {
