@@ -54,7 +54,7 @@ public final class AdaptivePlanner implements Planner {
     public void observeTransition(Transition transition) {
         assessor.observeTransition(transition);
         dispatcher.dispatchEvents(transition);
-        tracker.completeTransition();
+        tracker.completeTransition(transition);
     }
 
     @Override

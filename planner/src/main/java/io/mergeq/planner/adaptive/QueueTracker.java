@@ -1,5 +1,6 @@
 package io.mergeq.planner.adaptive;
 
+import io.mergeq.core.event.Transition;
 import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.BuildKind;
 import io.mergeq.core.model.BuildReport;
@@ -53,6 +54,7 @@ final class QueueTracker implements QueueObserver {
     private final ResultObserver results;
     private final PlanningWindow window;
     private final HeadEvaluator evaluator;
+    private final ExternalFailures externalFailures;
 
     /** The changes that the current transition has moved. */
     private final Set<ChangeId> movedChanges = new HashSet<>();
@@ -76,7 +78,7 @@ final class QueueTracker implements QueueObserver {
         this.cancellations = new CancellationPrior(durations);
         this.stalls = new StallHistory(queue);
         this.model = new OutcomeModel(priors, parameters, memory);
-        this.results = new ResultObserver(model, graph, queuePriors, parameters);
+        this.results = new ResultObserver(queue.getAttribution(), model, graph, queuePriors, parameters);
         this.window = new PlanningWindow(queue, this::getAllowance, graph, model);
         DelayCostModel costs = new DelayCostModel(this::getAllowance, durations, queuePriors.latencies, parameters);
         this.evaluator = new HeadEvaluator(
@@ -93,6 +95,7 @@ final class QueueTracker implements QueueObserver {
                         parameters),
                 model,
                 cancellations::countRequests);
+        this.externalFailures = new ExternalFailures(queue, graph, model, evaluator::updateHead);
     }
 
     SlotAllowance getAllowance() {
@@ -119,13 +122,14 @@ final class QueueTracker implements QueueObserver {
         return examinedCount + model.getWorkCount() + evaluator.getWorkCount();
     }
 
-    /** Does what must wait until all events of a transition have been observed, because it reads the queue's state. */
-    void completeTransition() {
+    /** Does what must wait until all events of {@code transition} have been observed, because it reads the queue's state. */
+    void completeTransition(Transition transition) {
         stalls.updateHistory();
         if (queue.getTimeMs() != entryTimeMs) {
             entryTimeMs = queue.getTimeMs();
             entryWorkLimit = getWorkCount() + MAX_WORK_PER_ENTRY;
         }
+        externalFailures.observeTransition(transition);
         if (!movedChanges.isEmpty()) {
             List<PendingChange> changes = movedChanges.stream()
                     .flatMap(id -> Stream.ofNullable(queue.findPendingChange(id)))

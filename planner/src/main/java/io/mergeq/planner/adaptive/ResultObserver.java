@@ -7,6 +7,8 @@ import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.FailedTest;
 import io.mergeq.core.model.ReportedFailure;
 import io.mergeq.core.model.TestResults;
+import io.mergeq.core.state.AttributionView;
+import io.mergeq.core.state.BuildFailure;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.inference.OutcomeModel;
 import io.mergeq.planner.prior.DurationPrior;
@@ -19,13 +21,15 @@ final class ResultObserver {
     /** A cause involves at most two changes, and the later entries of a hint are mostly wrong. */
     private static final int MAX_HINT_COUNT = 2;
 
+    private final AttributionView attribution;
     private final OutcomeModel model;
     private final HeadGraph graph;
     private final TestPriors tests;
     private final DurationPrior durations;
     private final PlannerParameters parameters;
 
-    ResultObserver(OutcomeModel model, HeadGraph graph, QueuePriors priors, PlannerParameters parameters) {
+    ResultObserver(AttributionView attribution, OutcomeModel model, HeadGraph graph, QueuePriors priors, PlannerParameters parameters) {
+        this.attribution = attribution;
         this.model = model;
         this.graph = graph;
         this.tests = priors.failures.getTests();
@@ -100,9 +104,13 @@ final class ResultObserver {
         tracked.failedTests.forEach(test -> model.updateFailedTest(
                 tracked.tree, test, getFlakeFactor(head, record, record.getFailureDelayMs(test::isSameTest))));
         results.failedTests().forEach(test -> observeFailedTest(head, tracked, test));
-        if (!tracked.hasFailedTests()) {
-            model.observeFailure(
-                    tracked.tree, record.failedTargets(), getFlakeFactor(head, record, record.getDurationMs()));
+        List<String> soundTargets = record.failedTargets().stream()
+                .filter(target -> !attribution.hasMainlineFaultOn(List.of(target)))
+                .toList();
+        boolean isExplained = attribution.hasMainlineFaultOn(BuildFailure.of(tracked.build).getTargets())
+                && soundTargets.stream().noneMatch(head.change.getSpec()::listsTarget);
+        if (!tracked.hasFailedTests() && !isExplained) {
+            model.observeFailure(tracked.tree, soundTargets, getFlakeFactor(head, record, record.getDurationMs()));
         }
         model.observePartialPass(tracked.tree, results);
     }
@@ -114,8 +122,10 @@ final class ResultObserver {
                 && head.change.getSpec().affectsTarget(test.target())
                 && tracked.failedTests.stream().noneMatch(test::isSameTest)) {
             tracked.failedTests.add(test);
+            if (!attribution.hasMainlineFaultOn(List.of(test.target()))) {
             model.observeFailedTest(
                     tracked.tree, test, getFlakeFactor(head, record, record.getFailureDelayMs(test::isSameTest)));
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import io.mergeq.core.model.BuildRecord;
 import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.BuildState;
 import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.WorkerSession;
 import io.mergeq.core.state.Build;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.planner.inference.BuildTree;
@@ -75,6 +76,13 @@ final class TrackedBuild {
         return failedTests.stream()
                 .anyMatch(test -> mismatches.stream()
                         .noneMatch(dependency -> dependency.change.getSpec().affectsTarget(test.target())));
+    }
+
+    /** Returns whether the build, or one of its jobs, ran on the worker with {@code workerKey}. */
+    boolean ranOnWorker(String workerKey) {
+        return build.getSpec().getWorkerKey().equals(workerKey)
+                || build.getRecord().jobs().stream()
+                        .anyMatch(job -> job.workerName() != null && workerKey.equals(WorkerSession.createWorkerKey(job.workerName(), job.name())));
     }
 
     boolean isProbe() {

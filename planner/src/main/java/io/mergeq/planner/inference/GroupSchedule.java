@@ -3,7 +3,9 @@ package io.mergeq.planner.inference;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.prior.FailurePriors;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -50,9 +52,19 @@ final class GroupSchedule {
     }
 
     void removeFailures(Predicate<BuildTree> filter) {
+        removeFailures((group, tree) -> filter.test(tree));
+    }
+
+    /** See {@link OutcomeModel#discardFailuresOn}. */
+    void removeFailuresOn(Predicate<List<String>> filter) {
+        removeFailures((group, tree) ->
+                filter.test(group.target == null ? tree.head.spec.targets() : List.of(group.target.name)));
+    }
+
+    private void removeFailures(BiPredicate<FailureGroup, BuildTree> filter) {
         for (FailureGroup group : groups) {
             workCount += group.failures.size();
-            if (group.removeFailures(filter)) {
+            if (group.removeFailures(tree -> filter.test(group, tree))) {
                 observeEvidence(group);
             }
         }

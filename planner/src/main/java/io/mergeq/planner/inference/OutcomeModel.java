@@ -335,6 +335,11 @@ public final class OutcomeModel {
                 tree -> tree.head == head && !tree.buildId.equals(BuildTree.NO_BUILD) && filter.test(tree.buildId));
     }
 
+    /** Removes the failures whose targets {@code filter} selects. It gets the named target, or else all of the head's, sorted. */
+    public void discardFailuresOn(Predicate<List<String>> filter) {
+        groups.removeFailuresOn(filter);
+    }
+
     /** Makes the groups due that may be outdated, and removes the failures of resolved heads funded before {@code expiryMs}. */
     public void refreshGroups(long expiryMs) {
         groups.removeFailures(tree -> tree.head.isRemoved() && tree.fundedAtMs < expiryMs);
