@@ -98,7 +98,9 @@ public final class BuildManager {
         JobLedger jobLedger = state.ledger.getJobs();
         List<RequiredJob> jobs = jobLedger.selectMemberJobs(subject.members());
         if (jobs.isEmpty()) {
-            chargeBuild(subject, path, state.ledger.chooseSession(avoidedWorkers), null, jobs, isGroup);
+            WorkerSession session = state.ledger.chooseSession(
+                    avoidedWorkers, state.getRules().buildRules().spreadsBuilds(state.ledger));
+            chargeBuild(subject, path, session, null, jobs, isGroup);
         } else if (JobLedger.admitsBuild(jobs, jobLedger::hasFreeSlot, jobLedger::isBlocked)) {
             RequiredJob first =
                     jobs.stream().filter(jobLedger::hasFreeSlot).findFirst().orElseThrow();

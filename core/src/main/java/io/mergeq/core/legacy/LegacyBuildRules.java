@@ -48,6 +48,11 @@ final class LegacyBuildRules extends BuildRules {
     }
 
     @Override
+    public boolean spreadsBuilds(SlotLedger ledger) {
+        return version >= RulesVersion.V6 && super.spreadsBuilds(ledger);
+    }
+
+    @Override
     public boolean isAttributableLoss(long startedAtMs, long lastConclusiveResultAtMs) {
         return version >= RulesVersion.V4 || lastConclusiveResultAtMs > startedAtMs;
     }

@@ -79,8 +79,9 @@ final class MainlineChecker {
         if (mainline.breakage == null || mainline.unverifiedTargets.intersects(mainline.modifiedTargets.toList())) {
             mainline.pushedTargets.clear();
             mainline.modifiedTargets.clear();
-            mainline.check =
-                    builds.fundMainlineCheck(mainline.unverifiedTargets.toList(), state.ledger.chooseSession(Set.of()));
+            mainline.check = builds.fundMainlineCheck(
+                    mainline.unverifiedTargets.toList(),
+                    state.ledger.chooseSession(Set.of(), /* spreadsBuilds= */ false));
         }
     }
 

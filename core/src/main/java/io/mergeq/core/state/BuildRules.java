@@ -12,6 +12,8 @@ import java.util.Set;
 
 /** The current {@link Rules} about builds and sessions. */
 public class BuildRules {
+    private static final int MIN_SPREAD_SESSION_COUNT = 32;
+
     /** Returns the number of hedges that may run on one path. */
     public int getMaxHedgeCount() {
         return BuildKind.MAX_HEDGES;
@@ -39,6 +41,14 @@ public class BuildRules {
                 workerNames.remove(failure.workerName());
             }
         }
+    }
+
+    /**
+     * Returns whether the default queue chooses among equally free workers by a hash of their names, as the other queues do. Workers
+     * with similar names often break together, and in a large farm the failures of one change must be independent.
+     */
+    public boolean spreadsBuilds(SlotLedger ledger) {
+        return ledger.getCluster().countSessions() >= MIN_SPREAD_SESSION_COUNT;
     }
 
     /** Returns whether a loss that the build may have caused counts against its change. */

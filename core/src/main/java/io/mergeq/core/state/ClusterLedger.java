@@ -213,6 +213,10 @@ public final class ClusterLedger {
         updateAvailableSessions();
     }
 
+    public int countSessions() {
+        return sessions.size();
+    }
+
     /** Returns the sessions that accept builds and have a free slot, those with the most first. */
     NavigableSet<SessionSlots> getAvailableSessions() {
         return availableSessions;

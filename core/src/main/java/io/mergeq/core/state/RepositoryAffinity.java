@@ -20,9 +20,13 @@ final class RepositoryAffinity {
 
     /** Returns the session for a run of {@code source}, or null if there is no candidate. The default queue takes the first. */
     static @Nullable WorkerSession chooseSession(BuildSource source, Stream<WorkerSession> candidates) {
-        if (source.queue().equals(QueueName.DEFAULT)) {
-            return candidates.findFirst().orElse(null);
-        }
+        return source.queue().equals(QueueName.DEFAULT)
+                ? candidates.findFirst().orElse(null)
+                : chooseByRank(source, candidates);
+    }
+
+    /** Returns the first of {@code candidates} in the order of {@code source}, or null if there is none. */
+    static @Nullable WorkerSession chooseByRank(BuildSource source, Stream<WorkerSession> candidates) {
         String key = source.repository().isEmpty() ? source.queue().value() : source.repository();
         Comparator<WorkerSession> order = Comparator.comparing(WorkerSession::isUnclaimed)
                 .thenComparingLong(session -> computeRank(key, session.workerName()));

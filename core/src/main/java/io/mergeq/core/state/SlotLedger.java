@@ -100,7 +100,8 @@ public final class SlotLedger {
         return cluster.streamActiveSessions().filter(this::acceptsBuilds);
     }
 
-    private long countWorkerSlots() {
+    /** Returns the number of free slots of the workers that accept this queue's builds, whatever the budget. */
+    public long countWorkerSlots() {
         return quarantinedKeys.isEmpty()
                 ? cluster.countAvailableSlots(source)
                 : cluster.getAvailableSessions().stream()
@@ -238,10 +239,25 @@ public final class SlotLedger {
                 session -> acceptsJob(session, job) && workerNames.test(session.workerName()) && filter.test(session));
     }
 
-    /** Returns an available session for this queue, outside {@code avoidedWorkers} if there is one. */
+    /** Returns an available session for this queue, outside {@code avoidedWorkers} if there is one. See {@link BuildRules#spreadsBuilds}. */
     @Internal
-    public WorkerSession chooseSession(Set<String> avoidedWorkers) {
-        WorkerSession preferred = chooseAvailableSession(session -> !avoidedWorkers.contains(session.workerName()));
+    public WorkerSession chooseSession(Set<String> avoidedWorkers, boolean spreadsBuilds) {
+        Predicate<WorkerSession> isPreferred = session -> !avoidedWorkers.contains(session.workerName());
+        WorkerSession preferred = chooseAvailableSession(isPreferred);
+        if (spreadsBuilds
+                && preferred != null
+                && queue.equals(QueueName.DEFAULT)
+                && !preferred.id().isJobSession()) {
+            int freeCount = cluster.countFreeSlots(preferred);
+            preferred = RepositoryAffinity.chooseByRank(
+                    source,
+                    cluster.getAvailableSessions().stream()
+                            .takeWhile(slots -> slots.getFreeCount() >= freeCount)
+                            .map(slots -> slots.session)
+                            .filter(session -> !session.id().isJobSession()
+                                    && acceptsBuilds(session)
+                                    && isPreferred.test(session)));
+        }
         return preferred != null ? preferred : Objects.requireNonNull(chooseAvailableSession(session -> true));
     }
 

@@ -205,7 +205,8 @@ final class CandidateStream {
         } else if (tracked.build.isEligibleForLanding() && (interrupted || record.state() == BuildState.FINISHED)) {
             CandidatePath path = getPath(tracked.getExcluded());
             path.missingPassCount -= record.result() == BuildResult.PASSED ? 1 : 0;
-            path.failureCount += (record.result() == BuildResult.FAILED || tracked.hasFailedTests()) && !isExpired(tracked) ? 1 : 0;
+            path.failureCount +=
+                    (record.result() == BuildResult.FAILED || tracked.hasFailedTests()) && !isExpired(tracked) ? 1 : 0;
             path.interrupted |= interrupted;
         }
     }
@@ -213,7 +214,9 @@ final class CandidateStream {
     /** A fault of the mainline may end at any time, so its failures limit the builds of a path for only one build duration. */
     private boolean isExpired(TrackedBuild failed) {
         return nowMs - failed.build.getSpec().fundedAtMs() > head.durationMs
-                && context.queue().getAttribution().hasMainlineFaultOn(head.change.getSpec().targets());
+                && context.queue()
+                        .getAttribution()
+                        .hasMainlineFaultOn(head.change.getSpec().targets());
     }
 
     private void addRunningBuild(TrackedBuild tracked) {

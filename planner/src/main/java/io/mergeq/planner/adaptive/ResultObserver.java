@@ -28,7 +28,12 @@ final class ResultObserver {
     private final DurationPrior durations;
     private final PlannerParameters parameters;
 
-    ResultObserver(AttributionView attribution, OutcomeModel model, HeadGraph graph, QueuePriors priors, PlannerParameters parameters) {
+    ResultObserver(
+            AttributionView attribution,
+            OutcomeModel model,
+            HeadGraph graph,
+            QueuePriors priors,
+            PlannerParameters parameters) {
         this.attribution = attribution;
         this.model = model;
         this.graph = graph;
@@ -107,8 +112,9 @@ final class ResultObserver {
         List<String> soundTargets = record.failedTargets().stream()
                 .filter(target -> !attribution.hasMainlineFaultOn(List.of(target)))
                 .toList();
-        boolean isExplained = attribution.hasMainlineFaultOn(BuildFailure.of(tracked.build).getTargets())
-                && soundTargets.stream().noneMatch(head.change.getSpec()::listsTarget);
+        boolean isExplained =
+                attribution.hasMainlineFaultOn(BuildFailure.of(tracked.build).getTargets())
+                        && soundTargets.stream().noneMatch(head.change.getSpec()::listsTarget);
         if (!tracked.hasFailedTests() && !isExplained) {
             model.observeFailure(tracked.tree, soundTargets, getFlakeFactor(head, record, record.getDurationMs()));
         }
@@ -123,8 +129,8 @@ final class ResultObserver {
                 && tracked.failedTests.stream().noneMatch(test::isSameTest)) {
             tracked.failedTests.add(test);
             if (!attribution.hasMainlineFaultOn(List.of(test.target()))) {
-            model.observeFailedTest(
-                    tracked.tree, test, getFlakeFactor(head, record, record.getFailureDelayMs(test::isSameTest)));
+                model.observeFailedTest(
+                        tracked.tree, test, getFlakeFactor(head, record, record.getFailureDelayMs(test::isSameTest)));
             }
         }
     }

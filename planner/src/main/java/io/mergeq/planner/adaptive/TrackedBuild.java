@@ -82,7 +82,8 @@ final class TrackedBuild {
     boolean ranOnWorker(String workerKey) {
         return build.getSpec().getWorkerKey().equals(workerKey)
                 || build.getRecord().jobs().stream()
-                        .anyMatch(job -> job.workerName() != null && workerKey.equals(WorkerSession.createWorkerKey(job.workerName(), job.name())));
+                        .anyMatch(job -> job.workerName() != null
+                                && workerKey.equals(WorkerSession.createWorkerKey(job.workerName(), job.name())));
     }
 
     boolean isProbe() {

@@ -2,6 +2,7 @@ package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.command.Command;
 import io.mergeq.core.state.Build;
+import io.mergeq.core.state.BuildFailure;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.core.state.SlotLedger;
 import io.mergeq.planner.JobAdmission;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,8 @@ final class ValueAllocator {
     // Beyond both of these limits, the price's floor grows. See journal/large-budgets.md.
     private static final int FLAT_PRICE_SLOT_COUNT = 800;
     private static final int FLAT_PRICE_BUILDS_PER_CHANGE = 2;
+
+    private static final int MIN_BUILDS_TO_AWAIT_SLOT = 16;
 
     private final PlanningContext context;
     private final QueueView queue;
@@ -86,20 +90,53 @@ final class ValueAllocator {
         SlotAllowance allowance = context.getAllowance();
         int freeCount = allowance.getFreeSlotCount();
         int maxCount = Math.min(allowance.maxBuildCount(), admission.getMaxBuildCount());
-        for (; freeCount > 0 && commands.size() < maxCount; freeCount--) {
+        List<Head> postponedHeads = new ArrayList<>();
+        while (freeCount > 0 && commands.size() < maxCount) {
             Head head = findBestAbove(candidates, getPrice(freeCount), evaluator);
             if (head == null) {
                 break;
             }
+            if (mayRepeatWorker(head, commands.size())) {
+                postponedHeads.add(head);
+                candidates.removeEntry(head.fundingEntry);
+                continue;
+            }
             CandidateStream stream = Objects.requireNonNull(head.candidates);
             commands.add(stream.takeBest());
+            freeCount--;
             candidates.setPriority(head.fundingEntry, stream.getBestValue());
             if (head.proposedBuildCount++ == 0) {
                 fundedHeads.accept(head);
             }
         }
+        postponedHeads.forEach(head -> candidates.setPriority(
+                head.fundingEntry, Objects.requireNonNull(head.candidates).getBestValue()));
         meanLogPrice += (Math.log(getPrice(freeCount)) - meanLogPrice) / (2.0 * allowance.getCapacity() + 10);
         return commands;
+    }
+
+    /**
+     * Returns whether a build of {@code head} that follows {@code fundedCount} others may run on a worker that has failed it. A further
+     * failure there is no evidence. That worker's slot is often the only free one, but in a large farm another follows soon.
+     */
+    private boolean mayRepeatWorker(Head head, int fundedCount) {
+        SlotLedger ledger = queue.getLedger();
+        if (!queue.getRules().buildRules().spreadsBuilds(ledger)
+                || !admission.jobs().isEmpty()) {
+            return false;
+        }
+        int failedSlotCount = head.change.getConclusiveBuilds().stream()
+                .filter(BuildFailure::hasFailedCommand)
+                .map(build -> build.getSpec().session())
+                .distinct()
+                .flatMap(id -> Stream.ofNullable(ledger.findSession(id)))
+                .filter(session -> ledger.acceptsJob(session, null))
+                .mapToInt(ledger.getCluster()::countFreeSlots)
+                .sum();
+        // The slots of other queues may stay busy, so only this queue's running builds promise another slot.
+        return failedSlotCount > 0
+                && ledger.countChargedSlots() >= MIN_BUILDS_TO_AWAIT_SLOT
+                && ledger.countWorkerSlots() - fundedCount <= failedSlotCount;
     }
 
     /** Returns the builds to preempt in a round that funds {@code fundedCount}, while {@code cancellingCount} of the queue's builds stop. */

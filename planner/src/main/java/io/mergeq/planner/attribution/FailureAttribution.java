@@ -123,7 +123,7 @@ public final class FailureAttribution {
         OutageMonitor outages = new OutageMonitor(queue, failures, passes);
         WorkerMonitor workers = new WorkerMonitor(queue, failures);
         CheckSizeLimit sizeLimit = new CheckSizeLimit(queue, passes);
-        RepetitionChecks repetitionChecks = new RepetitionChecks(queue, sizeLimit, workers);
+        RepetitionChecks repetitionChecks = new RepetitionChecks(queue, sizeLimit, workers, assessor);
         CheckFunder checks = new CheckFunder(queue, sizeLimit, workers, repetitionChecks);
         SlowdownMonitor slowdowns = new SlowdownMonitor(queue, assessor);
         FlakeHistory flakes = new FlakeHistory(queue, assessor.getFlakeRule());

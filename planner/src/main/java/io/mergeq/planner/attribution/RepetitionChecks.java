@@ -13,6 +13,7 @@ import io.mergeq.core.state.BuildFailure;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.core.state.VerdictRules;
+import io.mergeq.planner.verdict.FailureAssessor;
 import io.mergeq.planner.verdict.Failures;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Funds a check on a worker that repeats a change's failure. That repetition counts only after the worker has passed a build of the
  * same queue. A worker with several builds of the queue passes one meanwhile, but not one with a single slot, or whose other slots
- * serve other queues. See journal/where-the-time-goes.md and journal/trust-across-queues.md.
+ * serve other queues. No check is needed while further failures can complete a quorum of workers. See journal/where-the-time-goes.md and journal/trust-across-queues.md.
  */
 final class RepetitionChecks implements Monitor {
     /** These checks take at most one slot in this many, and so none of a small budget. */
@@ -33,14 +34,16 @@ final class RepetitionChecks implements Monitor {
     private final QueueView queue;
     private final CheckSizeLimit sizeLimit;
     private final WorkerMonitor workers;
+    private final FailureAssessor assessor;
 
     /** The changes that may need a check, because of a new failure or a new build after one. */
     private final Set<ChangeId> candidateIds = new LinkedHashSet<>();
 
-    RepetitionChecks(QueueView queue, CheckSizeLimit sizeLimit, WorkerMonitor workers) {
+    RepetitionChecks(QueueView queue, CheckSizeLimit sizeLimit, WorkerMonitor workers, FailureAssessor assessor) {
         this.queue = queue;
         this.sizeLimit = sizeLimit;
         this.workers = workers;
+        this.assessor = assessor;
     }
 
     @Override
@@ -75,7 +78,7 @@ final class RepetitionChecks implements Monitor {
     /** Proposes the check that {@code change} needs, if any, and returns whether it found no slot for it. */
     private boolean awaitsSlot(Round round, @Nullable PendingChange change) {
         BuildFailure first = change == null || getLimit() == 0 ? null : findFirstFailure(change);
-        if (first == null || !needsCheck(first) || countRunningChecks() >= getLimit()) {
+        if (first == null || assessor.expectsQuorum() || !needsCheck(first) || countRunningChecks() >= getLimit()) {
             return false;
         }
         Set<String> workerNames = streamRepetitions(first)

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A busy queue cannot afford the third build, for which all dependents would wait. If builds from just before and just after the
  * failure have passed, the farm was working, and the second failure may be funded before the check or be a dependent's.
  *
+ * <p>In a large farm, a {@link WorkerQuorum} replaces the worker that is known to work.
+ *
  * <p>The assumptions of both failed builds must have held, and a check must have passed on a target of each. Failures that name
  * tests must have one in common. A flaky test needs as many more as {@link FlakeRule} says.
  *
@@ -57,6 +59,7 @@ final class EvidenceAccount {
     EvidenceAccount(
             QueueView queue,
             PassHistory passes,
+            WorkerHistory workers,
             FlakeRule flakes,
             CheckReports checkReports,
             CountedFailures failures,
@@ -67,7 +70,7 @@ final class EvidenceAccount {
         this.checkReports = checkReports;
         this.failures = failures;
         this.isForecast = isForecast;
-        this.trust = new WorkerTrust(queue, failures, isForecast);
+        this.trust = new WorkerTrust(queue, workers, failures, isForecast);
     }
 
     /** Returns the baselines among the passed checks, and with {@code includesRunning} also among those that may still pass. */
@@ -108,7 +111,7 @@ final class EvidenceAccount {
                 .flatMap(baseline -> findRepetition(baseline, baselines)
                         .map(second -> new Evidence(
                                 baseline,
-                                List.of(second),
+                                trust.listSupportingFailures(second, baseline),
                                 isCheckedWith(baseline, second)
                                         ? List.of()
                                         : findBaseline(second, baselines)
@@ -140,7 +143,8 @@ final class EvidenceAccount {
 
     private Optional<BuildFailure> findRepetition(Baseline baseline, List<Baseline> baselines) {
         BuildFailure first = baseline.failure();
-        Predicate<BuildFailure> isTrusted = second -> trust.ranOnTrustedWorker(second, baseline);
+        Predicate<BuildFailure> isTrusted =
+                second -> trust.ranOnTrustedWorker(second, baseline) || trust.isInQuorum(second);
         Optional<BuildFailure> later =
                 streamLaterFailures(baseline, baselines).filter(isTrusted).findFirst();
         if (later.isPresent() || !wasFarmWorking(first) || (!isForecast && hasLongerRunningRetry(first))) {

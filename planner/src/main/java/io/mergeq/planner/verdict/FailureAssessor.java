@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class FailureAssessor {
     private final QueueView queue;
     private final PassHistory passes;
+    private final WorkerHistory workers;
     private final FlakeRates flakeRates = new FlakeRates();
     private final FlakeRule flakes;
     private final CheckReports checkReports = new CheckReports();
@@ -33,6 +34,7 @@ public final class FailureAssessor {
     public FailureAssessor(QueueView queue, List<ChangeOutcome> recentOutcomes) {
         this.queue = queue;
         this.passes = new PassHistory(queue);
+        this.workers = new WorkerHistory(queue, passes);
         this.flakes = new FlakeRule(queue, flakeRates);
         recentOutcomes.forEach(flakeRates::learnOutcome);
     }
@@ -40,6 +42,7 @@ public final class FailureAssessor {
     public void observeTransition(Transition transition) {
         for (QueueEvent event : transition.events()) {
             passes.observeEvent(event);
+            workers.observeEvent(event);
             checkReports.observeEvent(event);
             if (event instanceof QueueEvent.ChangeResolved resolved) {
                 flakeRates.learnOutcome(resolved.outcome());
@@ -68,7 +71,7 @@ public final class FailureAssessor {
         LegacyFailureView legacy = queue.findLegacyFailureView();
         return legacy != null
                 ? legacy.getConfirmation(change)
-                : new FailureReview(queue, passes, flakes, checkReports, change);
+                : new FailureReview(queue, passes, workers, flakes, checkReports, change);
     }
 
     /** Returns a forecast of the evidence against {@code change}. It is valid until the next command. */
@@ -84,7 +87,18 @@ public final class FailureAssessor {
     public FailureForecast createForecast(
             PendingChange change, @Nullable FailedTest expectedTest, Predicate<PendingChange> isLikelyToLand) {
         return new FailureForecast(
-                queue, passes, flakes, checkReports, new ChangeFailures(queue, change, isLikelyToLand), expectedTest);
+                queue,
+                passes,
+                workers,
+                flakes,
+                checkReports,
+                new ChangeFailures(queue, change, isLikelyToLand),
+                expectedTest);
+    }
+
+    /** Returns whether further failures on healthy workers are expected to show that no worker is the cause. */
+    public boolean expectsQuorum() {
+        return new WorkerQuorum(workers).countMissingFailures() > 0;
     }
 
     /** Returns the latest failure of {@code change} if flakes may explain all of them, and otherwise null. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class FailureForecast {
     private final QueueView queue;
     private final PassHistory passes;
+    private final WorkerHistory workers;
     private final FlakeRule flakes;
     private final CheckReports checkReports;
     private final ChangeFailures candidates;
@@ -26,12 +27,14 @@ public final class FailureForecast {
     FailureForecast(
             QueueView queue,
             PassHistory passes,
+            WorkerHistory workers,
             FlakeRule flakes,
             CheckReports checkReports,
             ChangeFailures candidates,
             @Nullable FailedTest expectedTest) {
         this.queue = queue;
         this.passes = passes;
+        this.workers = workers;
         this.flakes = flakes;
         this.checkReports = checkReports;
         this.candidates = candidates;
@@ -53,17 +56,22 @@ public final class FailureForecast {
             return 0;
         } else if (failures.own.isEmpty()) {
             boolean isRepeated = failures.streamRepetitions().anyMatch(this::hasExpectedTest);
-            return isRepeated || expectsRepetition ? 1 : 2;
-        } else if (expectsRepetition) {
+            return Math.max(isRepeated || expectsRepetition ? 1 : 2, new WorkerQuorum(workers).countMissingFailures());
+        } else if (expectsRepetition && !workers.hasMostlySingleSlots()) {
             return 0;
         }
         EvidenceAccount account =
-                new EvidenceAccount(queue, passes, flakes, checkReports, failures, /* isForecast= */ true);
+                new EvidenceAccount(queue, passes, workers, flakes, checkReports, failures, /* isForecast= */ true);
         List<Baseline> baselines = account.listBaselines(/* includesRunning= */ true);
         if (baselines.isEmpty() && failures.own.stream().anyMatch(account::wasFarmWorking)) {
             baselines = account.listBaselines(failure -> List.of(createNextCheck(failure)));
         }
-        return baselines.isEmpty() || account.findEvidence(baselines) != null ? 0 : 1;
+        if (baselines.isEmpty() || account.findEvidence(baselines) != null) {
+            return 0;
+        }
+        BuildFailure latest = failures.own.get(failures.own.size() - 1);
+        return Math.max(
+                expectsRepetition ? 0 : 1, account.trust.createQuorum(latest).countMissingFailures());
     }
 
     private boolean hasExpectedTest(BuildFailure failure) {

@@ -37,12 +37,18 @@ final class FailureReview implements FailureConfirmation {
     private final EvidenceAccount.@Nullable Evidence evidence;
 
     FailureReview(
-            QueueView queue, PassHistory passes, FlakeRule flakes, CheckReports checkReports, PendingChange change) {
+            QueueView queue,
+            PassHistory passes,
+            WorkerHistory workers,
+            FlakeRule flakes,
+            CheckReports checkReports,
+            PendingChange change) {
         this.queue = queue;
         this.change = change;
         this.losses = LostBuilds.listDecidingLosses(change, queue);
         CountedFailures failures = CountedFailures.selectActual(new ChangeFailures(queue, change), losses);
-        this.account = new EvidenceAccount(queue, passes, flakes, checkReports, failures, /* isForecast= */ false);
+        this.account =
+                new EvidenceAccount(queue, passes, workers, flakes, checkReports, failures, /* isForecast= */ false);
         this.passedBaselines = account.listBaselines(/* includesRunning= */ false);
         this.evidence = losses.isEmpty()
                 ? account.findEvidence(passedBaselines)

@@ -112,7 +112,8 @@ public final class FlakeRule {
                 Math.max(rates.estimateTargetRate(target), passCount > 0 ? MIXED_RESULTS_RATE : 0));
     }
 
-    private static long countPasses(PendingChange change, String target) {
+    /** Counts the passes of {@code change} that are not refuted on {@code target}, or on any target if that is empty. */
+    static long countPasses(PendingChange change, String target) {
         return change.getConclusiveBuilds().stream()
                 .map(Build::getRecord)
                 .filter(build -> hasPassedOn(build, target))

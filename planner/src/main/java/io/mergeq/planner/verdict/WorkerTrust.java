@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides on which workers a further failure is evidence against a change, and not against the worker. */
@@ -22,13 +23,15 @@ final class WorkerTrust {
 
     private final QueueView queue;
     private final SlotLedger ledger;
+    private final WorkerHistory workers;
     private final CountedFailures failures;
     private final boolean isForecast;
 
     /** With {@code isForecast}, a worker that has several slots and still runs builds is expected to pass one. */
-    WorkerTrust(QueueView queue, CountedFailures failures, boolean isForecast) {
+    WorkerTrust(QueueView queue, WorkerHistory workers, CountedFailures failures, boolean isForecast) {
         this.queue = queue;
         this.ledger = queue.getLedger();
+        this.workers = workers;
         this.failures = failures;
         this.isForecast = isForecast;
     }
@@ -50,6 +53,34 @@ final class WorkerTrust {
                 && queue.getMainline().getMode() == QueueMode.GIT;
         return isTrusted(workerName, session, baseline)
                 && (!isUnprovenJob || (!canRunCheck && failures.own.size() >= FAILURES_WITHOUT_PASSING_JOB));
+    }
+
+    /**
+     * Returns whether {@code repetition} is a member of a complete quorum. A change that has also passed on its targets has none,
+     * because some of many builds run on broken workers.
+     */
+    boolean isInQuorum(BuildFailure repetition) {
+        if (!failures.own.contains(repetition)) {
+            return false;
+        }
+        List<String> targets = repetition.namedTargets().isEmpty() ? List.of("") : repetition.namedTargets();
+        return createQuorum(repetition).isComplete()
+                && (isForecast
+                        || targets.stream()
+                                .allMatch(target -> FlakeRule.countPasses(failures.getChange(), target) == 0));
+    }
+
+    WorkerQuorum createQuorum(BuildFailure failure) {
+        return new WorkerQuorum(workers, failures, failure);
+    }
+
+    /** Returns {@code repetition} if it ran on a trusted worker, and otherwise its quorum. */
+    List<BuildFailure> listSupportingFailures(BuildFailure repetition, Baseline baseline) {
+        return ranOnTrustedWorker(repetition, baseline)
+                ? List.of(repetition)
+                : Stream.concat(Stream.of(repetition), createQuorum(repetition).getMembers().stream())
+                        .distinct()
+                        .toList();
     }
 
     /** Returns the active workers on which a failure of {@code job} would repeat one of {@code baselines}. */

@@ -7,6 +7,7 @@ import io.mergeq.core.model.BuildKind;
 import io.mergeq.core.model.BuildResult;
 import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.SessionId;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class ConfirmationCheck {
     private static final int LOST_BUILD_COUNT = 8;
     private static final int LOST_BUILD_COUNT_AFTER_CHECK = 3;
+    private static final int MIN_QUORUM_WORKER_COUNT = 3;
+    private static final int MIN_QUORUM_OWN_FAILURE_COUNT = 2;
+    private static final int MIN_QUORUM_FARM_SIZE = 32;
 
     private final LogState state;
     private final Map<String, LoggedBuild> passedChecks = new HashMap<>();
@@ -37,6 +41,9 @@ final class ConfirmationCheck {
 
     /** The funding index of the latest build that has passed on each worker. */
     private final Map<String, Long> lastPassIndexes = new HashMap<>();
+
+    /** When each worker first passed a build without jobs. */
+    private final Map<String, Double> firstPassTimesS = new HashMap<>();
 
     private final Map<String, Run> chargedRuns = new HashMap<>();
     private LogEvent.@Nullable FailureConfirmed latestEvidence;
@@ -61,6 +68,7 @@ final class ConfirmationCheck {
         passStartTimesS.add(build.fundedAtS);
         if (build.jobs.isEmpty()) {
             lastPassIndexes.merge(build.worker, build.fundingIndex, Math::max);
+            firstPassTimesS.putIfAbsent(build.worker, state.nowS);
         }
         if (build.kind == BuildKind.MAINLINE_CHECK) {
             passedChecks.put(build.id, build);
@@ -97,7 +105,8 @@ final class ConfirmationCheck {
         }
         requireTrue(
                 checkedFailures.stream()
-                        .anyMatch(first -> failures.stream().anyMatch(second -> isRepetition(first, checks, second))),
+                        .anyMatch(first ->
+                                failures.stream().anyMatch(second -> isRepetition(first, checks, second, failures))),
                 "change %s fails without a second failure that neither an outage nor a worker explains",
                 change);
         if (evidence.matchingOnly() != null) {
@@ -117,14 +126,14 @@ final class ConfirmationCheck {
                 checkedFailures.stream().filter(matchingFailures::contains).toList();
         requireTrue(
                 firstFailures.stream()
-                        .anyMatch(first ->
-                                matchingFailures.stream().anyMatch(second -> isRepetition(first, checks, second))),
+                        .anyMatch(first -> matchingFailures.stream()
+                                .anyMatch(second -> isRepetition(first, checks, second, matchingFailures))),
                 "change %s fails without two failures whose assumptions held",
                 change);
         requireTrue(
                 firstFailures.stream()
                         .anyMatch(first -> matchingFailures.stream()
-                                .anyMatch(second -> isRepetition(first, checks, second)
+                                .anyMatch(second -> isRepetition(first, checks, second, matchingFailures)
                                         && failsOnCheckedTarget(second, change, checks))),
                 "change %s fails for a second failure on targets that no check has passed",
                 change);
@@ -221,7 +230,8 @@ final class ConfirmationCheck {
     }
 
     /** An outage that ended both builds would also have failed each build that started between their ends, or ran at both. */
-    private boolean isRepetition(LoggedBuild first, List<LoggedBuild> checks, LoggedBuild second) {
+    private boolean isRepetition(
+            LoggedBuild first, List<LoggedBuild> checks, LoggedBuild second, List<LoggedBuild> failures) {
         double earlierEndS = Math.min(first.finishedAtS, second.finishedAtS);
         double laterEndS = Math.max(first.finishedAtS, second.finishedAtS);
         boolean isSeparatedByPass = checks.stream().allMatch(check -> check.fundedAtS <= laterEndS)
@@ -231,6 +241,27 @@ final class ConfirmationCheck {
         return second != first
                 && Objects.equals(first.failedJob, second.failedJob)
                 && isSeparatedByPass
-                && isWorkerWorking;
+                && (isWorkerWorking || (second.head == first.head && hasQuorum(second, failures)));
+    }
+
+    /** Returns whether enough of {@code failures} are like {@code own}, on different workers of a large farm that had passed before. */
+    private boolean hasQuorum(LoggedBuild own, List<LoggedBuild> failures) {
+        Map<String, LoggedBuild> failuresByWorker = new HashMap<>();
+        for (LoggedBuild failure : failures) {
+            boolean isAlike = listNamedTargets(own).isEmpty()
+                    ? listNamedTargets(failure).isEmpty()
+                    : !Collections.disjoint(listNamedTargets(own), listNamedTargets(failure));
+            if (isAlike
+                    && failure.jobs.isEmpty()
+                    && firstPassTimesS.getOrDefault(failure.worker, Double.POSITIVE_INFINITY) <= failure.finishedAtS) {
+                failuresByWorker.merge(failure.worker, failure, (left, right) -> left.head == own.head ? left : right);
+            }
+        }
+        return firstPassTimesS.size() >= MIN_QUORUM_FARM_SIZE
+                && failuresByWorker.size() >= MIN_QUORUM_WORKER_COUNT
+                && failuresByWorker.values().stream()
+                                .filter(failure -> failure.head == own.head)
+                                .count()
+                        >= MIN_QUORUM_OWN_FAILURE_COUNT;
     }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.simulation.Defect;
 import io.mergeq.simulator.workload.Workload;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -179,6 +181,31 @@ class HistoryCheckerTest {
                 .extracting(Promise::id)
                 .contains("P1", "P2", "P3", "P5", "P6")
                 .doesNotContain("builds");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "32,w0,w1,w2,true",
+        "30,w0,w1,w2,false",
+        "32,w0,w1,w1,false",
+        "32,w0,w1,unproven,false",
+    })
+    void acceptsOnlyAQuorumOfThreeProvenWorkersInALargeFarm(
+            int workerCount, String first, String second, String third, boolean expected) {
+        String script = IntStream.range(0, workerCount)
+                        .mapToObj(
+                                index -> "accept c%1$d; speculative c%1$d c%1$d @w%1$d; passed c%1$d; land c%1$d c%1$d;"
+                                        .formatted(index))
+                        .collect(Collectors.joining())
+                + "accept a; speculative 1 a @%s; at 1; failed 1 t; check 2 t; passed 2;".formatted(first)
+                + "speculative 3 a @%s; hedge 4 a @%s; failed 3 t; failed 4 t;".formatted(second, third)
+                + "confirm a -1 -3 -4 +2; fail a";
+
+        if (expected) {
+            acceptsValidLog(script);
+        } else {
+            assertViolation(HistoryChecker.forCluster(0), "failures", "second failure", script);
+        }
     }
 
     @Test
