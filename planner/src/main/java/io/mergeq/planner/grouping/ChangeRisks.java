@@ -117,14 +117,16 @@ final class ChangeRisks {
 
     /**
      * Returns whether {@code change} has failed so often that its next build must wait until its dependencies are final. Further
-     * failures may count for nothing, and would keep the slots from those dependencies.
+     * failures may count for nothing, and would keep the slots from those dependencies. A failure with a refuted
+     * assumption says nothing about the next build.
      */
     static boolean awaitsDependencies(PendingChange change, int capacity) {
         int maxFailureCount =
                 capacity < VerdictAttempt.MIN_CONCURRENT_CAPACITY ? MAX_SMALL_FARM_FAILURE_COUNT : MAX_FAILURE_COUNT;
         return change.hasDependencies()
                 && change.getConclusiveBuilds().stream()
-                                .filter(build -> build.getRecord().result() == BuildResult.FAILED)
+                                .filter(build -> build.getRecord().result() == BuildResult.FAILED
+                                        && !build.getRecord().isContradicted())
                                 .count()
                         >= maxFailureCount;
     }
@@ -136,11 +138,12 @@ final class ChangeRisks {
 
     /**
      * Returns whether the policy has given up on {@code change}. It then enters the queue, stays there, and gets only builds of its
-     * own. The ordinary rules for failed and lost builds count only those, and end it.
+     * own. The ordinary rules for failed and lost builds count only those, and end it. Setbacks have that effect only on the oldest
+     * change, because many unverified changes in the queue would fail each other's builds.
      */
     static boolean needsOwnBuilds(ModeledChange change) {
         return change.lostBuildCount >= MAX_LOST_BUILD_COUNT
-                || (change.setbackCount >= MAX_SETBACK_COUNT && !change.hasMainlineFault);
+                || (change.setbackCount >= MAX_SETBACK_COUNT && change.frontTime > 0 && !change.hasMainlineFault);
     }
 
     /**
