@@ -137,14 +137,17 @@ public final class CommitPins {
         Set<String> sharedCommits = listing.sharedPins().stream()
                 .flatMap(pin -> pin.commits().stream())
                 .collect(Collectors.toSet());
+        Map<String, AcceptedBranch> absentPins = new LinkedHashMap<>(Maps.filterEntries(
+                listing.changesByPin(),
+                pin -> !presentPins.contains(pin.getKey())
+                        && !sharedCommits.contains(pin.getValue().change().commit())));
+        // The queue was read after the listing, so it may have changes whose pins were pushed in between.
+        if (!absentPins.isEmpty()) {
+            pinName.matcher(mirror.listRemoteRefs(prefix)).results().forEach(pin -> absentPins.remove(pin.group()));
+        }
         List<String> refspecs = new ArrayList<>();
         List<ChangeId> missingIds = new ArrayList<>();
-        for (Map.Entry<String, AcceptedBranch> entry : Maps.filterEntries(
-                        listing.changesByPin(),
-                        pin -> !presentPins.contains(pin.getKey())
-                                && !sharedCommits.contains(
-                                        pin.getValue().change().commit()))
-                .entrySet()) {
+        for (Map.Entry<String, AcceptedBranch> entry : absentPins.entrySet()) {
             String commit = entry.getValue().change().commit();
             if (!mirror.tryFetchCommits(List.of(commit))) {
                 missingIds.add(entry.getValue().getId());

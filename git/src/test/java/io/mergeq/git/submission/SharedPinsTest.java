@@ -55,6 +55,22 @@ class SharedPinsTest {
     }
 
     @Test
+    void pinOfAChangeAcceptedAfterTheListingIsNotLost() throws IOException {
+        CommitPins.Listing earlier = pins.listPins();
+        submitChanges(1);
+        CommitPins.Listing later = pins.listPins();
+        Mirror readOnlyMirror = Mirror.open(directory.resolve("read-only"), queue.remote.getUrl())
+                .withoutPushes();
+
+        assertThat(new CommitPins(readOnlyMirror, queue)
+                        .restoreLostPins(
+                                new CommitPins.Listing(
+                                        earlier.pins(), earlier.sharedPins(), later.queue(), later.changesByPin()),
+                                readOnlyMirror.fetchMainline()))
+                .isEmpty();
+    }
+
+    @Test
     void commitOfFinalChangeBecomesUnreachable() throws IOException {
         submitChanges(6);
         runRound(pins);
