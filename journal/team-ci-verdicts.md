@@ -55,7 +55,7 @@ A limit of one unpushed run for each queue would have needed no new event, but a
 The delay is at least twice the latest completed step, or a slow merge would lose its run every time. The runs of the one push in doubt keep their slots.
 
 ## What remains
-- A workflow that the host creates only after all others of its push have ended is missed. No host announces their number.
+- A workflow that the host creates only after all others of its push have ended is missed, unless the previous run had more workflows. No host announces their number.
 - On GitHub, a rerun between two reads hides a failure if the rollup omits earlier attempts. That was not checked on GitHub.
 
 ## Proposed fixes that were not built

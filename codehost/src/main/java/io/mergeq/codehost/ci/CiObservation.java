@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What the code host reported about one commit, from any source. {@link CiRunEvaluator} decides what counts.
@@ -116,11 +117,32 @@ public record CiObservation(String commit, List<Report> reports, List<Workflow> 
         }
     }
 
+    public List<Workflow> listPushWorkflows(String branch) {
+        return workflows.stream().filter(workflow -> workflow.isPushOf(branch)).toList();
+    }
+
+    /** Adds a queued workflow while the push of {@code branch} has fewer than {@code expectedCount}, and the host may create another. */
+    public CiObservation withExpectedWorkflows(String branch, int expectedCount) {
+        List<Workflow> created = listPushWorkflows(branch);
+        if (created.isEmpty() || created.size() >= expectedCount || hasCreationTimedOut(created)) {
+            return this;
+        }
+        Workflow expected =
+                new Workflow(0, "push", branch, CheckState.QUEUED, "", readAt, List.of(), /* createsJobsLate= */ true);
+        return new CiObservation(
+                commit,
+                reports,
+                Stream.concat(workflows.stream(), Stream.of(expected)).toList(),
+                readAt);
+    }
+
     /** Returns whether {@code pushWorkflows}, which one push has started, have ended, and that push will start no other. */
     public boolean hasPushEnded(List<Workflow> pushWorkflows) {
-        return pushWorkflows.stream().allMatch(Workflow::hasEnded)
-                && pushWorkflows.stream()
-                        .anyMatch(workflow ->
-                                !readAt.isBefore(workflow.createdAt().plus(WORKFLOW_CREATION_TIMEOUT)));
+        return pushWorkflows.stream().allMatch(Workflow::hasEnded) && hasCreationTimedOut(pushWorkflows);
+    }
+
+    private boolean hasCreationTimedOut(List<Workflow> pushWorkflows) {
+        return pushWorkflows.stream()
+                .anyMatch(workflow -> !readAt.isBefore(workflow.createdAt().plus(WORKFLOW_CREATION_TIMEOUT)));
     }
 }

@@ -6,7 +6,9 @@ import io.mergeq.codehost.ci.CiObservation;
 import io.mergeq.codehost.ci.CiRunState;
 import io.mergeq.core.model.CiBranch;
 import io.mergeq.core.model.RunRecord;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -25,6 +27,10 @@ final class RunTracker {
 
     private final Queue<Long> recentPassDurationsMs = EvictingQueue.create(100);
     private final Map<String, TrackedRun> runsByCommit = new LinkedHashMap<>();
+
+    /** How many workflows the latest ended run of each job had. No host announces that number. */
+    private final Map<List<String>, Integer> workflowCountsByChecks = new HashMap<>();
+
     private final CiClient client;
     private final CiSettings settings;
     private final Predicate<AssumptionMonitor.Assumption> isTrusted;
@@ -75,7 +81,13 @@ final class RunTracker {
         if (run == null) {
             return;
         }
-        CiRunState state = run.computeState(observation);
+        CiRunState state = run.computeState(observation.withExpectedWorkflows(
+                run.run.branch(), workflowCountsByChecks.getOrDefault(run.run.checks(), 0)));
+        if (state.hasEnded()) {
+            workflowCountsByChecks.put(
+                    run.run.checks(),
+                    observation.listPushWorkflows(run.run.branch()).size());
+        }
         if (run.isLateStatus(state)) {
             runsByCommit.values().stream()
                     .dropWhile(other -> !other.equals(run))
