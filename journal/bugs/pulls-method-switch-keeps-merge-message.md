@@ -1,6 +1,6 @@
-# After a change of the merge method, pending pull requests land with the other method's message (open)
+# After a change of the merge method, pending pull requests land with the other method's message
 
-**Found by** a model that tested real processes. No fix was tried.
+**Found by** a model that tested real processes.
 
 **Trigger:** `mergeq connect --merge-method squash` while pull requests are pending.
 
@@ -12,6 +12,11 @@
 
 **Cause:** `Reconciler.submitPullRequest` stores the text of `GiteaMessages.composeMessage` for the method at submission, and the landing uses the current method. `AdmissionRules.findWithdrawalReason` does not compare the two.
 
-**Fix to try:** record the method with the attempt, and withdraw and resubmit a pull request whose method differs.
+**Fix.** An attempt records the method of its message. One with another method is withdrawn, at the latest directly before its landing, and its pull request enters again.
+Landing it with the recorded method was rejected, because the repository may have banned that one.
 
-**Test.** `known-bugs/pulls-method-switch-keeps-merge-message.py` is expected to fail.
+**Cost.** A change of the method costs the pending pull requests their positions and builds. The payload has a new field.
+
+**Limit.** An attempt of release 0.6 keeps its message. So does one that has a pending child, which its withdrawal would fail.
+
+**Test.** `ReconcilerTest.pendingChangeIsSubmittedAgainAfterTheMergeMethodHasChanged`.

@@ -70,6 +70,9 @@ public interface CodeHost extends MergeLookup {
     /** Returns the name of the branch on which the queue lands. */
     String getMainlineBranch();
 
+    /** Returns the method with which the queue lands, and for which {@link PullRequest#commitMessage} is composed. */
+    LandingConfig.MergeMethod getMergeMethod();
+
     /** Returns {@code USER:PASSWORD} for git over HTTP. It is valid for at least 15 minutes. */
     String getGitCredentials();
 

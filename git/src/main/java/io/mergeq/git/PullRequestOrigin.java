@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseChangeId the change whose branch the pull request targeted when it was queued or approved; null if none
  * @param headHistoryStart the time, on the host's clock, after which the head was only fast-forwarded; 0 if unknown
  * @param stackedApprovers the users whose approvals, given against the branch of {@code baseChangeId}, were verified
+ * @param mergeMethod the method for which the change's commit message was composed; empty if unknown
  */
 public record PullRequestOrigin(
         long number,
@@ -27,7 +28,8 @@ public record PullRequestOrigin(
         @Nullable String baseChangeId,
         long headHistoryStart,
         List<String> stackedApprovers,
-        boolean hasLowPriorityLabel) {
+        boolean hasLowPriorityLabel,
+        String mergeMethod) {
     public PullRequestOrigin(
             long number,
             String url,
@@ -49,7 +51,8 @@ public record PullRequestOrigin(
                 baseChangeId,
                 headHistoryStart,
                 stackedApprovers,
-                false);
+                false,
+                "");
     }
 
     public static PullRequestOrigin fromProto(GitChangeProto.PullRequestOrigin origin) {
@@ -64,7 +67,8 @@ public record PullRequestOrigin(
                 Strings.emptyToNull(origin.getBaseChangeId()),
                 origin.getHeadHistoryStart(),
                 List.copyOf(origin.getStackedApproversList()),
-                origin.getHasLowPriorityLabel());
+                origin.getHasLowPriorityLabel(),
+                origin.getMergeMethod());
     }
 
     public GitChangeProto.PullRequestOrigin toProto() {
@@ -80,6 +84,7 @@ public record PullRequestOrigin(
                 .setHeadHistoryStart(headHistoryStart)
                 .addAllStackedApprovers(stackedApprovers)
                 .setHasLowPriorityLabel(hasLowPriorityLabel)
+                .setMergeMethod(mergeMethod)
                 .build();
     }
 

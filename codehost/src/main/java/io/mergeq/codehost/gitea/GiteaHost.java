@@ -86,6 +86,11 @@ public final class GiteaHost implements CodeHost {
     }
 
     @Override
+    public LandingConfig.MergeMethod getMergeMethod() {
+        return landing.mergeMethod();
+    }
+
+    @Override
     public String getGitCredentials() {
         // Gitea ignores the user name if the password is a token.
         return "mergeq:" + JsonClient.encodeText(token.value());

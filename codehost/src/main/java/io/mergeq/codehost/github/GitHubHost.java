@@ -153,6 +153,11 @@ public final class GitHubHost implements CodeHost {
     }
 
     @Override
+    public LandingConfig.MergeMethod getMergeMethod() {
+        return landing.mergeMethod();
+    }
+
+    @Override
     public String getGitCredentials() {
         return "x-access-token:" + JsonClient.encodeText(api.app.getInstallationToken());
     }

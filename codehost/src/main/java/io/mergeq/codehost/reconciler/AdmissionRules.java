@@ -80,7 +80,20 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue, ApprovalRules appro
             return Optional.of("its parent " + origin.baseChangeId() + " did not land");
         }
         return findUnmetCondition(
-                pullRequest, entry.hasIntermediateCommits() ? List.of() : origin.stackedApprovers(), entry);
+                        pullRequest, entry.hasIntermediateCommits() ? List.of() : origin.stackedApprovers(), entry)
+                .or(() -> describeMethodChange(entry));
+    }
+
+    /** A change keeps the commit message of its submission, so another attempt replaces it, unless that would fail its stack. */
+    private Optional<String> describeMethodChange(QueueEntry entry) {
+        String method = entry.origin().mergeMethod();
+        return method.isEmpty() || method.equals(host.getMergeMethod().toString()) || hasPendingChild(entry)
+                ? Optional.empty()
+                : Optional.of("the merge method has changed");
+    }
+
+    boolean hasPendingChild(QueueEntry entry) {
+        return queue.listPendingEntries().stream().anyMatch(other -> entry.id().equals(other.stackParent()));
     }
 
     /** Returns whether the label that {@code pullRequest} has now is the one that created {@code entry}. */

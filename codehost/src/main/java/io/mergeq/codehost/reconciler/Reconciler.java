@@ -165,9 +165,7 @@ final class Reconciler {
 
     /** A change keeps the priority of its submission, so another attempt replaces it, unless that would fail its stack. */
     private Optional<String> describePriorityChange(QueueEntry entry, PullRequest pullRequest) {
-        return entry.origin().hasLowPriorityLabel() == pullRequest.hasLowPriorityLabel()
-                        || queue.listPendingEntries().stream()
-                                .anyMatch(other -> entry.id().equals(other.stackParent()))
+        return entry.origin().hasLowPriorityLabel() == pullRequest.hasLowPriorityLabel() || rules.hasPendingChild(entry)
                 ? Optional.empty()
                 : Optional.of("its priority has changed");
     }
@@ -313,7 +311,8 @@ final class Reconciler {
                 baseChangeId,
                 stacks.computeHistoryStart(pullRequest),
                 approvers,
-                pullRequest.hasLowPriorityLabel());
+                pullRequest.hasLowPriorityLabel(),
+                host.getMergeMethod().toString());
         Answer answer = submitPullRequest(pullRequest, id, origin, labelEvent.user());
         if (answer instanceof Answer.Analyzing) {
             return Outcome.ANALYZING;

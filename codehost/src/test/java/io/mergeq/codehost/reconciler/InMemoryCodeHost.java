@@ -62,6 +62,7 @@ final class InMemoryCodeHost implements CodeHost {
         return UUID.randomUUID().toString().replace("-", "").repeat(2).substring(0, 40);
     }
 
+    LandingConfig.MergeMethod mergeMethod = LandingConfig.MergeMethod.MERGE;
     private String mainlineBranch = "main";
     Map<Long, State> statesByNumber = new HashMap<>();
     final Set<Long> unreadableNumbers = ConcurrentHashMap.newKeySet();
@@ -98,6 +99,11 @@ final class InMemoryCodeHost implements CodeHost {
     @Override
     public String getMainlineBranch() {
         return mainlineBranch;
+    }
+
+    @Override
+    public LandingConfig.MergeMethod getMergeMethod() {
+        return mergeMethod;
     }
 
     /** The copy shares only the pull requests. */

@@ -12,6 +12,7 @@ import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.WebhookHint;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CodeHostCredentials;
+import io.mergeq.config.LandingConfig;
 import io.mergeq.config.Token;
 import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.ChangeId;
@@ -434,6 +435,18 @@ class ReconcilerTest {
         reconcileAfterFailover(2);
         assertThat(queue.entriesById.containsKey(CHILD)).isEqualTo(expectedQueued);
         assertThat(moved.status.description()).contains(expectedQueued ? "Queued" : "add the label again");
+    }
+
+    @Test
+    void pendingChangeIsSubmittedAgainAfterTheMergeMethodHasChanged() {
+        host.mergeMethod = LandingConfig.MergeMethod.SQUASH;
+
+        assertThat(review.findBlockedChanges(List.of(FIRST))).containsExactly(FIRST);
+        reconcileAfterFailover(1);
+
+        assertThat(queue.listPendingEntries())
+                .map(entry -> entry.id() + " " + entry.origin().mergeMethod())
+                .containsExactly("pr-1-2 squash");
     }
 
     @Test
