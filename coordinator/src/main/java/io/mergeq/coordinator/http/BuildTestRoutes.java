@@ -13,6 +13,7 @@ import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.CiBranch;
 import io.mergeq.core.model.FailedTest;
+import io.mergeq.core.model.RulesVersion;
 import io.mergeq.core.model.WorkerSession;
 import io.mergeq.core.state.ClusterView;
 import io.mergeq.core.state.PendingChange;
@@ -29,6 +30,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Reads the test reports of a build, and receives those of a run on the team's CI. An upload is evidence, and passes no target. */
@@ -119,6 +121,12 @@ final class BuildTestRoutes {
                             .isPresent()) {
                 reportLateFailures(run, failures);
             }
+            List<FailedTest> toleratedFailures = ReportSummaries.listToleratedFailures(reports);
+            if (!toleratedFailures.isEmpty()) {
+                findQueue(cluster -> Optional.ofNullable(cluster.getLedger().findRun(run)))
+                        .ifPresent(queue -> queue.executeCommand(new Command.RecordCiUpload(run, toleratedFailures))
+                                .join());
+            }
             BuildTests tests = ReportSummaries.toBuildTests(reports);
             store.addTests(run, tests.mergeResults(new BuildTests(List.of(), List.of(), omittedCount, null)));
             return new TestUploadResult(
@@ -134,14 +142,20 @@ final class BuildTestRoutes {
 
     /** Amends the build of {@code run}, which already has its result. If its change has a verdict too, the reports are only stored. */
     private void reportLateFailures(BuildId run, List<FailedTest> failures) {
-        service.readState(view -> findSuccessor(view.getCluster(), run)
-                        .map(successor -> successor.getLedger().getQueue()))
-                .join()
-                .map(service::forQueue)
+        findQueue(cluster -> findSuccessor(cluster, run))
                 .ifPresent(queue -> queue.readCopy((view, submissions) -> findFailedChange(view, run))
                         .join()
                         .ifPresent(change -> queue.executeCommand(new Command.ReportLateFailures(change, run, failures))
                                 .join()));
+    }
+
+    /** Returns the queue of the run that {@code selector} finds, unless the rules version lacks the commands for uploads. */
+    private Optional<QueueService> findQueue(Function<ClusterView, Optional<Run>> selector) {
+        return service.readState(view -> selector.apply(view.getCluster())
+                        .filter(run -> view.getRulesVersion() >= RulesVersion.V6)
+                        .map(run -> run.getLedger().getQueue()))
+                .join()
+                .map(service::forQueue);
     }
 
     private static Optional<ChangeId> findFailedChange(QueueView queue, BuildId run) {

@@ -125,6 +125,29 @@ class CiRunRoutesTest {
     }
 
     @Test
+    void passedRunKeepsItsUploadedFailuresAsTolerated() throws Exception {
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.V6));
+        BuildTests.Test quarantined = new BuildTests.Test("y", "Cart#flaky", BuildTests.TestResult.FAILED, 1, null);
+        server.createClient("ci")
+                .uploadTests(
+                        "b2",
+                        new BuildTests(
+                                List.of(new BuildTests.Target("y", BuildTests.TargetResult.PASSED)),
+                                List.of(quarantined),
+                                0,
+                                null));
+        assertThat(server.client.getChange("a").builds().get(0).failedTests()).isNull();
+        assertThat(uploadXml("ci", "b2", FAILURE_REPORT).statusCode()).isEqualTo(200);
+        server.service.applyCommand(new Command.RecordCiStart(RUN, "page", 2, List.of("passed", "passed")));
+
+        server.service.applyCommand(new Command.FinishCiRun(RUN, BuildReport.of(BuildResult.PASSED), true));
+
+        assertThat(server.client.getChange("a").builds().get(0).failedTests())
+                .map(FailedTestDetail::name)
+                .containsExactly("Cart#flaky", "Cart#adds");
+    }
+
+    @Test
     void checkThatIsOpenAfterTheResultCanUpload() throws Exception {
         server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.V6));
         server.service.applyCommand(new Command.FinishCiRun(

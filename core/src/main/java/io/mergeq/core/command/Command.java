@@ -312,6 +312,18 @@ public sealed interface Command {
         }
     }
 
+    /** Records failed {@code tests} of {@code run}, which is on the team's CI. They are no evidence, and join its result if that is a pass. */
+    record RecordCiUpload(BuildId run, List<FailedTest> tests) implements Command {
+        public RecordCiUpload {
+            tests = TestResults.limitFailedTests(tests);
+        }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
     /**
      * Adds {@code tests} to the finished build of {@code change} that {@code run} has failed. The other checks of a run on the team's CI
      * continue after the first failure. A retry has no effect.

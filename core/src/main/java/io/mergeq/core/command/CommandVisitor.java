@@ -44,6 +44,8 @@ public interface CommandVisitor<X extends Exception> {
 
     void visit(Command.ReportFailures command) throws X;
 
+    void visit(Command.RecordCiUpload command) throws X;
+
     void visit(Command.ReportLateFailures command) throws X;
 
     void visit(Command.RecordCiBranches command) throws X;

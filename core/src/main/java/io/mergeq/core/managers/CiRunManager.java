@@ -20,6 +20,7 @@ import io.mergeq.core.model.CiStart;
 import io.mergeq.core.model.ReportedFailure;
 import io.mergeq.core.model.RunRecord;
 import io.mergeq.core.model.RunSpec;
+import io.mergeq.core.model.TestResults;
 import io.mergeq.core.model.WorkerSession;
 import io.mergeq.core.state.Build;
 import io.mergeq.core.state.QueueState;
@@ -157,6 +158,10 @@ final class CiRunManager {
         }
         RunRecord record = run.getRecord();
         BuildReport report = run.getSpec().isAdopted() ? BuildReport.of(BuildResult.CANCELLED) : command.report();
+        if (report.result() == BuildResult.PASSED && !record.uploadedFailures().isEmpty()) {
+            report = report.withTestResults(new TestResults(
+                    record.uploadedFailures(), List.of(), /* isReusable= */ false, /* listsAllFailures= */ false));
+        }
         queue.finishRun(
                 run,
                 report,
@@ -168,6 +173,10 @@ final class CiRunManager {
                 successor.recordCiStart(record.ciStart(), record.url(), record.ciCheckStates());
             }
         }
+    }
+
+    void recordUpload(Command.RecordCiUpload command) throws CommandRejectedException {
+        requireRun(command.run()).addUploadedFailures(command.tests());
     }
 
     void recordLateFailures(Command.ReportLateFailures command) throws CommandRejectedException {

@@ -50,6 +50,11 @@ public final class CommandDispatcher implements CommandVisitor<CommandRejectedEx
     }
 
     @Override
+    public void visit(Command.RecordCiUpload upload) throws CommandRejectedException {
+        new CiRunManager(queue).recordUpload(upload);
+    }
+
+    @Override
     public void visit(Command.ReportLateFailures report) throws CommandRejectedException {
         new CiRunManager(queue).recordLateFailures(report);
     }

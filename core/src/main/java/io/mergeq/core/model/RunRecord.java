@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param ciBranch null unless the run may have been pushed to the team's CI
  * @param ciStart null until the team's CI has reported a start
  * @param ciCheckStates the latest state of each check of {@code ciBranch} for users, or empty. No rule reads it
+ * @param uploadedFailures the failed tests that the team's CI has uploaded. If the run passes, it has tolerated them
  */
 public record RunRecord(
         RunSpec spec,
@@ -19,9 +20,22 @@ public record RunRecord(
         @Nullable String url,
         @Nullable CiBranch ciBranch,
         @Nullable CiStart ciStart,
-        List<String> ciCheckStates) {
+        List<String> ciCheckStates,
+        List<FailedTest> uploadedFailures) {
     public RunRecord {
         ciCheckStates = List.copyOf(ciCheckStates);
+        uploadedFailures = List.copyOf(uploadedFailures);
+    }
+
+    public RunRecord(
+            RunSpec spec,
+            @Nullable CancelReason cancelReason,
+            @Nullable BuildCompletion completion,
+            @Nullable String url,
+            @Nullable CiBranch ciBranch,
+            @Nullable CiStart ciStart,
+            List<String> ciCheckStates) {
+        this(spec, cancelReason, completion, url, ciBranch, ciStart, ciCheckStates, List.of());
     }
 
     public RunRecord(

@@ -6,13 +6,16 @@ import io.mergeq.core.model.BuildState;
 import io.mergeq.core.model.CancelReason;
 import io.mergeq.core.model.CiBranch;
 import io.mergeq.core.model.CiStart;
+import io.mergeq.core.model.FailedTest;
 import io.mergeq.core.model.Internal;
 import io.mergeq.core.model.JobClaim;
 import io.mergeq.core.model.RunRecord;
 import io.mergeq.core.model.RunSpec;
+import io.mergeq.core.model.TestResults;
 import io.mergeq.core.model.WorkerSession;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +72,8 @@ public final class Run {
                 record.url(),
                 record.ciBranch(),
                 record.ciStart(),
-                record.ciCheckStates());
+                record.ciCheckStates(),
+                record.uploadedFailures());
     }
 
     @Internal
@@ -81,7 +85,8 @@ public final class Run {
                 record.url(),
                 record.ciBranch(),
                 record.ciStart(),
-                record.ciCheckStates());
+                record.ciCheckStates(),
+                record.uploadedFailures());
     }
 
     @Internal
@@ -93,7 +98,8 @@ public final class Run {
                 record.url(),
                 branch,
                 record.ciStart(),
-                record.ciCheckStates());
+                record.ciCheckStates(),
+                record.uploadedFailures());
     }
 
     /** Records the page and the checks of this run on the team's CI, and {@code start} if it counts more attempts than the recorded one. */
@@ -107,7 +113,22 @@ public final class Run {
                 url,
                 record.ciBranch(),
                 start.attemptCount() > (previous == null ? 0 : previous.attemptCount()) ? start : previous,
-                checkStates);
+                checkStates,
+                record.uploadedFailures());
+    }
+
+    @Internal
+    public void addUploadedFailures(List<FailedTest> tests) {
+        record = new RunRecord(
+                record.spec(),
+                record.cancelReason(),
+                record.completion(),
+                record.url(),
+                record.ciBranch(),
+                record.ciStart(),
+                record.ciCheckStates(),
+                TestResults.limitFailedTests(Stream.concat(record.uploadedFailures().stream(), tests.stream())
+                        .toList()));
     }
 
     /** Records the page of the CI job that has claimed {@code session}, which holds this run. */
