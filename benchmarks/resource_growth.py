@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints the resources of the coordinators and workers below a directory as JSON Lines, until it is stopped.
 
-Each sample requests a garbage collection with jcmd. Disk space is in KiB, for each entry of a node's data directory.
+The heap is the size of the reachable objects, for which jcmd pauses a coordinator for about 0.3 s.
 """
 
 import argparse
@@ -13,9 +13,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-# Shenandoah prints "804M used", and the other collectors "total 8K, used 4K" for each generation.
-HEAP_USED = re.compile(r"(?:committed, |total \d+K, used )(\d+)([KMG])")
-MIB_PER_UNIT = {"K": 1 / 1024, "M": 1, "G": 1024}
+LISTED_CLASS_COUNT = 40
 
 
 def find_nodes(directory: Path) -> Iterator[tuple[int, Path]]:
@@ -34,8 +32,9 @@ def read_output(*command: object) -> str:
 
 
 def sample_node(pid: int, directory: Path) -> dict[str, object]:
-    read_output("jcmd", pid, "GC.run")
-    heap_sizes = HEAP_USED.findall(read_output("jcmd", pid, "GC.heap_info"))
+    # After a collection, Shenandoah's used size still includes the garbage of regions that it has not compacted.
+    histogram = read_output("jcmd", pid, "GC.class_histogram")
+    classes = re.findall(r"\d+: +\d+ +(\d+) +(\S+)", histogram)[:LISTED_CLASS_COUNT]
     status = Path(f"/proc/{pid}/status").read_text()
     paths = [path for path in [*directory.glob("data/*"), *directory.iterdir()] if path.name != "data"]
     disk_lines = [line.split("\t") for line in read_output("du", "-sk", *paths).splitlines()]
@@ -43,18 +42,19 @@ def sample_node(pid: int, directory: Path) -> dict[str, object]:
         "time_s": round(time.time()),
         "node": directory.name,
         "pid": pid,
-        "heap_mib": round(sum(int(size) * MIB_PER_UNIT[unit] for size, unit in heap_sizes), 1),
+        "heap_mib": round(int(re.findall(r"Total +\d+ +(\d+)", histogram)[0]) / 2**20, 1),
         "resident_mib": int(re.findall(r"VmRSS:\s*(\d+)", status)[0]) // 1024,
         "thread_count": int(re.findall(r"Threads:\s*(\d+)", status)[0]),
         "descriptor_count": len(list(Path(f"/proc/{pid}/fd").iterdir())),
         "disk_kib": {Path(path).name: int(size_kib) for size_kib, path in disk_lines},
+        "class_kib": {name: int(byte_count) // 1024 for byte_count, name in classes},
     }
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="holds the nodes' directories, at any depth")
-    parser.add_argument("--interval-s", type=float, default=120)
+    parser.add_argument("--interval-s", type=float, default=300)
     options = parser.parse_args()
     while True:
         started_at = time.monotonic()
