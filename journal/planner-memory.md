@@ -41,7 +41,7 @@ A real coordinator with 2 GiB was filled to its admission limit with 29,000 chan
 ## Limits
 
 - A queue that is paused keeps its model. Two paused queues with the largest models leave a third 40 MB, and many leave it about 1 MB. It then speculates less.
-- The model of groups takes, without asking, a change that has a build or that it cannot hold, such as an urgent one. That is charged, but can pass the limit.
+- The model of groups takes, without asking, a change that has a build. That is charged, but can pass the limit. A change that it cannot hold [may use twice the limit](bugs/limits-group-model-exceeds-memory.md).
 - Priors, recent outcomes and the attribution's state of each queue are not charged.
 - A simulation gives each queue the whole default limit.
 - At the admission limit, the heap has no room for the second state that a snapshot's installation holds.

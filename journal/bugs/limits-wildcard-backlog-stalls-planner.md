@@ -7,6 +7,6 @@
 **Cause.** Before it holds a change, `ChangeIntake` looks for a later one that would overtake it. For each change on `*` it read all changes behind it.
 
 **Fix.** One pass from the tail keeps the last accepted change that stays in the queue. The decisions are the same.
-The planner's thread now uses 3 s of CPU time instead of 30 to 42, and another queue's change waited up to 7 s, with the whole cluster on three cores. That is still above the goal of 2 s, and the rest was not profiled.
+The planner's thread now uses 3 s of CPU time instead of 30 to 42, and another queue's change waited up to 7 s, with the whole cluster on three cores. [Bounded work](../bounded-work.md#behind-a-backlog-on-) explains that remainder.
 
 **Test.** `OvertakenChangesTest` counts the lookups at 200 and 2,000 changes.

@@ -2,14 +2,19 @@ package io.mergeq.planner.attribution;
 
 import io.mergeq.core.command.Command;
 import io.mergeq.core.event.Transition;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeOutcome;
 import io.mergeq.core.model.HoldReason;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.Planner;
+import io.mergeq.planner.RoundLimits;
 import io.mergeq.planner.SlotAllowance;
 import io.mergeq.planner.SlotDemand;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -82,12 +87,24 @@ public final class AttributingPlanner implements Planner {
 
     /** Ends the holds for verification that another policy, or this one in an overload, has left. */
     private List<Command> releaseUnverifiedChanges() {
-        List<PendingChange> changes =
-                queue.getMainline().streamHeldChanges(HoldReason.UNVERIFIED).toList();
-        return changes.stream().allMatch(change -> HoldRetries.hasHeldParent(queue, change))
+        // A stack parent is accepted before its child.
+        Set<ChangeId> releasableIds = new HashSet<>();
+        List<PendingChange> changes = new ArrayList<>();
+        for (PendingChange change : queue.getMainline()
+                .streamHeldChanges(HoldReason.UNVERIFIED)
+                .sorted(PendingChange.ACCEPTANCE_ORDER)
+                .toList()) {
+            if (!HoldRetries.hasHeldParent(queue, change)
+                    || releasableIds.contains(change.getSpec().parent())) {
+                releasableIds.add(change.getId());
+                changes.add(change);
+            }
+        }
+        return changes.isEmpty()
                 ? List.of()
-                : List.of(new Command.ReleaseChanges(
-                        changes.stream().map(PendingChange::getId).toList()));
+                : List.of(new Command.ReleaseChanges(RoundLimits.selectFirstChanges(changes).stream()
+                        .map(PendingChange::getId)
+                        .toList()));
     }
 
     @Override

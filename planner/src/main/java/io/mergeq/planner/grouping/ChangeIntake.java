@@ -8,6 +8,7 @@ import io.mergeq.core.model.TargetSet;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.core.state.TargetQueue;
+import io.mergeq.planner.RoundLimits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -53,7 +54,7 @@ final class ChangeIntake {
     /** Whether the latest call of {@link #fillModel} has left out a change that could be built. */
     private boolean isFull;
 
-    private boolean isOverflowing;
+    private boolean hasUnmodeledArrivals;
 
     ChangeIntake(ChangeModel model, GroupOrder order, ParkedChanges parkedChanges) {
         this.parkedChanges = parkedChanges;
@@ -78,11 +79,11 @@ final class ChangeIntake {
     }
 
     /**
-     * Returns whether the queue has changes that can be neither held nor modelled, such as thousands of urgent ones. A build would bring
-     * them into the model, so nothing may be funded until the other policy, which has a window, takes over.
+     * Returns whether changes stay in the queue and outside the model after the latest {@link #proposeCommands}. A build would bring them into
+     * the model, so nothing may be funded. Later rounds hold them. If they cannot be held, like thousands of urgent ones, the other policy takes over.
      */
-    boolean isOverflowing() {
-        return isOverflowing;
+    boolean hasUnmodeledArrivals() {
+        return hasUnmodeledArrivals;
     }
 
     void removeChange(ChangeId id) {
@@ -125,7 +126,6 @@ final class ChangeIntake {
             }
         }
         removeOvertakenChanges(heldChanges);
-        isOverflowing = false;
         for (Iterator<ChangeId> ids = arrivedIds.iterator(); ids.hasNext(); ) {
             PendingChange change = queue.findUndecidedChange(ids.next());
             if (heldChanges.contains(change)) {
@@ -134,7 +134,7 @@ final class ChangeIntake {
             }
             if (change != null && change.getHoldReason() == null) {
                 if (!model.tryAddChange(change, missing -> model.canAddUnheldChange(missing.getSpec()))) {
-                    isOverflowing = true;
+                    hasUnmodeledArrivals = true;
                     model.load.suspendGroups(model.nowMs);
                     return;
                 } else if (model.getOrAddChange(change).group == null) {
@@ -143,6 +143,11 @@ final class ChangeIntake {
             }
             ids.remove();
         }
+        // The last changes go first, so that none overtakes a held one meanwhile.
+        List<PendingChange> lastChanges = RoundLimits.selectFirstChanges(heldChanges.stream()
+                .sorted(PendingChange.QUEUE_ORDER.reversed())
+                .toList());
+        hasUnmodeledArrivals = heldChanges.retainAll(new HashSet<>(lastChanges));
         List<ChangeId> heldIds = heldChanges.stream().map(PendingChange::getId).toList();
         if (!heldIds.isEmpty()) {
             commands.add(new Command.HoldChanges(heldIds, HoldReason.UNVERIFIED));

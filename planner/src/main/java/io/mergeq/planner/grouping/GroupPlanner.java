@@ -115,7 +115,7 @@ final class GroupPlanner implements Planner {
         allocator.completeAdmissions(commands);
         intake.proposeCommands(load.isOverloaded(), commands);
         // The next round sees these commands applied, but a stream of arrivals must not starve the rest.
-        hasYieldedToIntake = intake.isOverflowing() || (!commands.isEmpty() && !hasYieldedToIntake);
+        hasYieldedToIntake = intake.hasUnmodeledArrivals() || (!commands.isEmpty() && !hasYieldedToIntake);
         if (hasYieldedToIntake) {
             return commands;
         }

@@ -6,6 +6,7 @@ import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Control;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.HoldReason;
+import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
 import io.mergeq.planner.ModelMemory;
 import io.mergeq.planner.PlannedQueue;
@@ -71,6 +72,26 @@ class ChangeIntakeTest {
         }
 
         assertThat(model.findTarget("c0/0")).isNull();
+    }
+
+    @Test
+    void backlogIsHeldFromItsTailInSeveralRounds() {
+        IntStream.range(0, 4_500).forEach(index -> queue.submitChange("c" + index, "target"));
+        view.getPendingChanges().forEach(intake::observeChange);
+
+        for (int expectedCount : List.of(2_500, 500, 0)) {
+            List<Command> commands = new ArrayList<>();
+            intake.proposeCommands(/* holdsArrivals= */ true, commands);
+            commands.forEach(queue::applyCommand);
+
+            assertThat(view.getPendingChanges())
+                    .map(PendingChange::toString)
+                    .isEqualTo(IntStream.range(0, expectedCount)
+                            .mapToObj(index -> "c" + index)
+                            .toList());
+            assertThat(intake.hasUnmodeledArrivals()).isEqualTo(expectedCount > 0);
+        }
+        assertThat(model.getChanges()).isEmpty();
     }
 
     private void submitHeldChange(String id, String... targets) {
