@@ -1,5 +1,6 @@
 package io.mergeq.cli;
 
+import java.util.regex.MatchResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,6 +21,11 @@ class DocumentLinksTest {
     private static final Path ROOT = Path.of("..");
     private static final Pattern CODE_BLOCK = Pattern.compile("(?ms)^ *```.*?^ *```");
     private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?![a-z]+:)([^)\\s]+)\\)");
+    private static final Pattern SH_SNIPPET = Pattern.compile("(?ms)^ *```sh\n(.*?)^ *```");
+
+    /** A POSIX shell parses these, but gives them another meaning. */
+    private static final Pattern BASH_SYNTAX = Pattern.compile("(?m)\\[\\[ |[{][\\w-]*,[\\w,-]*}|^ *source |&>|\\s[$]'|-o pipefail");
+
     private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
 
     static List<Path> listManualPages() throws IOException {
@@ -36,6 +42,17 @@ class DocumentLinksTest {
     @MethodSource({"listManualPages", "listTopLevelDocuments"})
     void everyRelativeLinkResolves(Path document) throws IOException {
         assertThat(findBrokenLinks(document)).as("broken links in %s", document).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource({"listManualPages", "listTopLevelDocuments"})
+    void everySnippetThatIsMarkedShParsesInSh(Path document) throws IOException, InterruptedException {
+        for (MatchResult snippet : SH_SNIPPET.matcher(Files.readString(document)).results().toList()) {
+            Process process = new ProcessBuilder("sh", "-n", "-c", snippet.group(1)).start();
+
+            assertThat(process.waitFor()).as(snippet.group(1)).isZero();
+            assertThat(snippet.group(1)).doesNotContainPattern(BASH_SYNTAX);
+        }
     }
 
     /** The release archive has the manual, but not the journal. */

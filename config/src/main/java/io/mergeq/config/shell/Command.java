@@ -39,7 +39,7 @@ record Command(
     /** xargs(1) would replace a placeholder in inserted text too, so it must have a character which that text lacks. */
     private static final Pattern XARGS_PREFIX =
             Pattern.compile("xargs( --(?!replace=)\\S*+| -[0rtx]*+([adnsLP] ?\\S++)?(?= |$)"
-                    + "| (-[0rtx]*+(I ?|i)|--replace=)(?=\\S*[%{}_#+A-Zac-gj-mo-rt-z])[^\\s\\x00]++| -i)*");
+                    + "| (-[0rtx]*+(I ?|i)|--replace=)(?=\\S*[%@{}_#+A-Zac-gj-mo-rt-z])[^\\s\\x00]++| -i)*");
 
     enum Kind {
         SIMPLE,

@@ -522,6 +522,15 @@ class ShellScriptTest {
         assertThat(runCommand("cd " + directory + "\n" + command) == 0).isEqualTo(expectedToPass);
     }
 
+    @ParameterizedTest
+    @CsvSource({"a b, FIXME, true", "a b, text, false", "absent, FIXME, false"})
+    void runsGrepUnderXargsWithAnAtSign(String file, String pattern, boolean expectedToPass, @TempDir Path directory) throws Exception {
+        Files.writeString(directory.resolve("a b"), "text\n");
+        String command = "cd %s; test -z \"$(echo %s | xargs -I@ grep -l %s @)\"".formatted(directory, file, pattern);
+
+        assertThat(runCommand(command) == 0).isEqualTo(expectedToPass);
+    }
+
     @Test
     void keepsLineNumbers() throws Exception {
         Process process = new ProcessBuilder(

@@ -34,10 +34,12 @@ final class Watchdog {
 
     /**
      * In a session of its own, the command can signal its process group without reaching the watchdog. It would inherit the
-     * JVM's blocked SIGQUIT and the worker's ignored signals, which env(1) resets from coreutils 8.31 on.
+     * JVM's blocked SIGQUIT and the worker's ignored signals, which env(1) resets from coreutils 8.31 on. If
+     * memory runs out, the kernel kills the largest process of any command, and neither the worker nor a watchdog.
      */
     private static final String START_SCRIPT = """
             exec </dev/null >&2
+            { echo 1000 >/proc/self/oom_score_adj; } 2>/dev/null
             ! env --default-signal true 2>/dev/null || exec env --default-signal setsid "$@"
             exec setsid "$@"
             """;

@@ -120,6 +120,13 @@ class WatchdogTest {
     }
 
     @Test
+    void commandIsTheFirstVictimIfMemoryRunsOut() throws IOException {
+        try (ExecutorFixture fixture = createFixture("cat /proc/self/oom_score_adj", ExecutorFixture.LONG_DURATION)) {
+            assertThat(fixture.getLog(fixture.startBuild(mainline))).endsWith("\n1000\nmergeq: passed\n");
+        }
+    }
+
+    @Test
     void buildThatKillsItsProcessGroupFails() throws IOException {
         try (ExecutorFixture fixture = createFixture(spawnCommand + "kill -KILL 0", ExecutorFixture.LONG_DURATION)) {
             assertThat(fixture.startBuild(mainline).awaitReport().message())
