@@ -7,6 +7,7 @@ import io.mergeq.core.model.AttributionCheck;
 import io.mergeq.core.model.AttributionCheck.Purpose;
 import io.mergeq.core.model.BuildId;
 import io.mergeq.core.model.BuildResult;
+import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeSpec;
 import io.mergeq.core.model.FailedCheck;
 import io.mergeq.core.model.Fault;
@@ -21,10 +22,12 @@ import io.mergeq.core.state.VerdictRules;
 import io.mergeq.planner.verdict.CheckReports;
 import io.mergeq.planner.verdict.FailureAssessor;
 import io.mergeq.planner.verdict.PassHistory;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -158,17 +161,30 @@ final class MainlineMonitor implements Monitor {
                                         !failure.namedTargets().isEmpty())
                                 == 0)
                 || sizeLimit.isRepeatedTimeout(failure.check().build())
-                || isCorroborated(
-                        failure.namedTargets().stream().filter(flakes::isStable).toList());
+                || isCorroborated(failure);
     }
 
-    private boolean isCorroborated(List<String> namedTargets) {
-        return failures.streamFailures()
-                        .filter(other -> TargetSet.intersectsSorted(namedTargets, other.namedTargets()))
-                        .map(other -> other.build().getHead())
-                        .distinct()
-                        .count()
-                >= CORROBORATING_CHANGE_COUNT;
+    /** Neither the check's worker nor one defective change may explain the other failures. */
+    private boolean isCorroborated(FailedCheck failure) {
+        AttributionCheck check = failure.check();
+        List<String> targets =
+                failure.namedTargets().stream().filter(flakes::isStable).toList();
+        boolean hasOtherWorker =
+                queue.getLedger().hasActiveWorker(check.job(), Predicate.not(check.workerName()::equals));
+        List<BuildFailure> others = failures.streamFailures()
+                .filter(other -> TargetSet.intersectsSorted(targets, other.namedTargets()))
+                .filter(other -> !hasOtherWorker
+                        || check.workerName().isEmpty()
+                        || !other.getWorkerName().equals(check.workerName()))
+                .toList();
+        if (others.stream().map(other -> other.build().getHead()).distinct().count() < CORROBORATING_CHANGE_COUNT) {
+            return false;
+        }
+        Set<ChangeId> commonSuspects = new HashSet<>(FailureSuspects.listSuspects(others.get(0)));
+        others.stream()
+                .takeWhile(unused -> !commonSuspects.isEmpty())
+                .forEach(other -> commonSuspects.retainAll(Set.copyOf(FailureSuspects.listSuspects(other))));
+        return commonSuspects.isEmpty();
     }
 
     /** Returns the targets that a direct push after {@code check} may have repaired. */

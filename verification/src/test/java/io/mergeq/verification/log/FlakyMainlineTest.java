@@ -1,7 +1,6 @@
 package io.mergeq.verification.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.model.BuildReport;
@@ -48,7 +47,6 @@ class FlakyMainlineTest {
         assertThat(farm.queue.getMainline().getBreakage()).isNotNull();
     }
 
-    /** An open bug: see journal/bugs/one-check-declares-a-breakage.md. */
     @Test
     void failingWorkerAndOneDefectDoNotBreakTheMainline() {
         List<Integer> workerIndexes = IntStream.range(0, 8)
@@ -56,9 +54,7 @@ class FlakyMainlineTest {
                 .boxed()
                 .toList();
 
-        assertThatThrownBy(() -> assertThat(workerIndexes).isEmpty())
-                .as("expected to fail")
-                .isInstanceOf(AssertionError.class);
+        assertThat(workerIndexes).isEmpty();
     }
 
     private boolean declaresBreakage(int failingWorkerIndex, int dependentCount) {
