@@ -71,6 +71,9 @@ final class OverloadMonitor {
     private final Deque<Arrival> arrivals = new ArrayDeque<>();
     private final MovingAverage namedShare = new MovingAverage(1, 0.5, FAILURE_WINDOW_BUILDS);
 
+    /** Whether {@link #isLoadHigh} rests only on the holds of another planner, which a burst causes too. */
+    private boolean isLoadPresumed;
+
     private long firstArrivalAtMs = Long.MAX_VALUE;
     private double lowerBoundMs = 1;
     private double arrivalLoad;
@@ -185,6 +188,7 @@ final class OverloadMonitor {
     /** Continues an overload that the replicated state shows, such as that of a former leader. */
     void resumeOverload() {
         isLoadHigh |= !isOverloaded;
+        isLoadPresumed |= !isOverloaded;
         isOverloaded = true;
     }
 
@@ -215,6 +219,9 @@ final class OverloadMonitor {
         double backlog = (double) changeCount / capacity / parameters.backlogThreshold;
         double endLoad = END_LOAD_SHARE * parameters.overloadThreshold;
         boolean isLargeFarm = capacity >= MIN_LARGE_CAPACITY;
+        // The earliest part of the window may lack the arrivals that have landed.
+        isLoadHigh &= !isLoadPresumed || isLargeFarm || Math.min(loads[0], loads[1]) > endLoad;
+        isLoadPresumed = false;
         // A large farm drains a backlog sooner without groups, and then keeps the order of acceptance.
         boolean hasBacklog = backlog > 1 && !isLargeFarm;
         boolean hasRecentLoad = Math.max(arrivalLoad, loads[1]) > endLoad;
