@@ -206,8 +206,7 @@ final class ScriptEditor {
             if (context.allowsFalse && !pipeline.negated()) {
                 // xargs(1) and find(1) have one status for a grep without a match and for one with an error.
                 command.findStartedGrep()
-                        .ifPresent(grep ->
-                                wrapRange(grep.start(), grep.start(), formatGrepWrapper(command, grep), ""));
+                        .ifPresent(grep -> wrapRange(grep.start(), grep.start(), formatGrepWrapper(command, grep), ""));
             }
             boolean allowsAbsence = pipeline.negated() ? !isLast && !context.isCondition : context.allowsFalse;
             if (allowsAbsence) {
@@ -423,7 +422,8 @@ final class ScriptEditor {
 
     /** xargs(1) would replace the placeholder {@code @} in the wrapper too, so that one gets the character from printf(1). */
     private static String formatGrepWrapper(Command command, Word grep) {
-        boolean hasAtSign = command.words().stream().anyMatch(word -> word.start() < grep.start() && word.value().contains("@"));
+        boolean hasAtSign = command.words().stream()
+                .anyMatch(word -> word.start() < grep.start() && word.value().contains("@"));
         String call = hasAtSign ? "eval \"\\\"\\$$(printf \\\\100)\\\"\"" : "\"$@\"";
         return "/bin/sh -c '" + call + " || [ $? = 1 ]' sh ";
     }

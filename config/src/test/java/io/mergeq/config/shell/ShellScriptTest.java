@@ -524,7 +524,8 @@ class ShellScriptTest {
 
     @ParameterizedTest
     @CsvSource({"a b, FIXME, true", "a b, text, false", "absent, FIXME, false"})
-    void runsGrepUnderXargsWithAnAtSign(String file, String pattern, boolean expectedToPass, @TempDir Path directory) throws Exception {
+    void runsGrepUnderXargsWithAnAtSign(String file, String pattern, boolean expectedToPass, @TempDir Path directory)
+            throws Exception {
         Files.writeString(directory.resolve("a b"), "text\n");
         String command = "cd %s; test -z \"$(echo %s | xargs -I@ grep -l %s @)\"".formatted(directory, file, pattern);
 
