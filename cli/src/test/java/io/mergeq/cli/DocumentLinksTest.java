@@ -1,6 +1,5 @@
 package io.mergeq.cli;
 
-import java.util.regex.MatchResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,7 +24,8 @@ class DocumentLinksTest {
     private static final Pattern SH_SNIPPET = Pattern.compile("(?ms)^ *```sh\n(.*?)^ *```");
 
     /** A POSIX shell parses these, but gives them another meaning. */
-    private static final Pattern BASH_SYNTAX = Pattern.compile("(?m)\\[\\[ |[{][\\w-]*,[\\w,-]*}|^ *source |&>|\\s[$]'|-o pipefail");
+    private static final Pattern BASH_SYNTAX =
+            Pattern.compile("(?m)\\[\\[ |[{][\\w-]*,[\\w,-]*}|^ *source |&>|\\s[$]'|-o pipefail");
 
     private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
 
@@ -47,7 +48,8 @@ class DocumentLinksTest {
     @ParameterizedTest
     @MethodSource({"listManualPages", "listTopLevelDocuments"})
     void everySnippetThatIsMarkedShParsesInSh(Path document) throws IOException, InterruptedException {
-        for (MatchResult snippet : SH_SNIPPET.matcher(Files.readString(document)).results().toList()) {
+        for (MatchResult snippet :
+                SH_SNIPPET.matcher(Files.readString(document)).results().toList()) {
             Process process = new ProcessBuilder("sh", "-n", "-c", snippet.group(1)).start();
 
             assertThat(process.waitFor()).as(snippet.group(1)).isZero();
