@@ -202,7 +202,7 @@ public final class LandedCommits {
 
     /**
      * Throws if {@code ownCommits} of the branch of {@code repair} were reverted, and another commit has applied some of their edits again. The
-     * history does not tell whether that commit replaces them, and omits the other edits on purpose.
+     * history does not tell whether that commit replaces them, and omits the other edits on purpose. It also runs the {@link AmendedCommitCheck}.
      */
     public void requireNoReapplication(BranchRepair repair, CommitSet ownCommits) throws GitException {
         Branch branch = repair.branch();
@@ -229,6 +229,7 @@ public final class LandedCommits {
                 }
             }
         }
+        new AmendedCommitCheck(this, repair).requireNoAmendedCommits(ownCommits);
     }
 
     /** A restored queue marks change {@code id} as landed without a build, or fails its repeated submission. */
