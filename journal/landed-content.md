@@ -104,7 +104,7 @@ correctly and refused no branch, and a rolling upgrade with stacks pending lande
 ## Undecidable
 
 - Deleting a landing's only file is a revert.
-- As in git, one edit in two different commits can apply twice. That includes a child of a parent that was amended before it landed.
+- As in git, one edit in two different commits can apply twice. The child of an amended parent [is refused](bugs/edit-applies-twice.md).
 - A new commit that applies a reverted change again in other files, with another author time, looks unrelated. A child of the old
   commits lands those too.
 - A commit that a force-push removes [before any coordinator has seen it](bugs/git-removed-direct-push-lands-again.md) is an ordinary commit of a later branch.

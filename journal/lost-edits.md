@@ -85,7 +85,7 @@ Four expectations were replaced. A child after a partial revert had to land with
 
 ## Limits
 
-- A revert of some lines of one inserted block, or of some words of a line that was edited since, is an edit. So is a commit that deletes a file and adds a similar one.
+- A [revert of some lines or words](bugs/partial-revert-counts-as-edit.md) is an edit if its commit makes another edit of the same file. So is a commit that deletes a file and adds a similar one.
 - A command that lands edits again copies the whole landing. It stops at a conflict where the mainline has edited another part, and can repeat a line of a `merge=union` file.
 - A cherry-pick omits the edits that an author made in a merge. The refusal names those merges.
 - A commit that was pushed directly is no landing, so its revert is checked only for [its author's own branch](bugs/revert-of-direct-push-unchecked.md).

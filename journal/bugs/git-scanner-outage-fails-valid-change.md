@@ -15,10 +15,22 @@ An accepted copy counts only if six further pushes rule out a rate limit.
 | Mask the paths before the comparison | Not built. A quoted subject or author would still differ, and a path rule that names the file would no longer fail a lone change |
 | Revert the tip, or copy a file unchanged | Not built. A scanner that skips deletions or known blobs would accept it during its outage |
 
-**Limit.** A hook that accepts a probe or another change, and keeps declining this one, looks exactly like a rule against it. So a scanner's outage still fails a change if the scanner skips the files that were accepted.
-No probe can tell the two apart: a scanner of `*.java` files that is down gives the same answer to every push as a rule that forbids them, and such a rule must fail the change.
-`FailureIsolationTest.failsNoChangeWhileAHookAcceptsOnlyTheProbeThatItDoesNotScan` is expected to fail.
-
 **Tests.** `FailureIsolationTest.failsNothingWhileAHookCannotScanAnyFile`, `failsNoLoneChangeWhileAHookAcceptsOnlyAFileTypeThatItDoesNotScan` and `failsALoneChangeThatAHookDeclinesLikeTheFirstProbe`. Both testers' scripts pass on a real cluster.
 
 **Cost.** Each retry during a freeze makes up to five probe pushes instead of two. A lone change whose hook declines all probes waits, with the hook's message in `mergeq status`, until another change is pending.
+
+## A scanner of one file type
+
+A scanner of `*.java` that was down accepted the first probe and other changes, and so still failed a valid change.
+
+**Fix.** The mainline shows what the hook has accepted before. Ahead of each verdict, the lander pushes copies of the mainline's files of each type that the change has, from the latest 200 commits, and then other pending changes with that type.
+If the hook declines all of one type, or has begun to accept the change, the verdict waits for up to an hour. Meanwhile the change is requeued behind those that it blocks.
+
+Waiting after every refusal was not built. It would delay each true verdict, such as that for a secret, by the whole hour.
+
+**Cost.** Two or more further pushes for each `push_rejected`. After a new rule against a type that the mainline has, such a change fails an hour later; a new leader starts that hour again.
+
+**Limit.** If the mainline's latest commits have no file of the type, or the scanner skips the directories of the copies, its outage answers every push like a rule against the change.
+`FailureIsolationTest.failsNoChangeWhileAHookAcceptsOnlyTheProbeThatItDoesNotScan` shows the former, and is expected to fail.
+
+**Tests.** `failsNoChangeWhileAHookDeclinesAFileTypeOfTheMainline` and `landsADependentAndThenFailsAChangeWhoseFileTypeStaysDeclined` failed before. `failsAChangeAtOnceIfAHookAcceptsOtherFilesOfItsType` guards the true verdict.

@@ -1,15 +1,11 @@
-# `revert` calls a change reverted after an amended revert of its revert (open)
+# `revert` called a change reverted after an amended revert of its revert
 
-**Found by** a model that tested real processes. No fix was tried.
+Found by a model, as tester, on real processes. `cache` adds a file and a test, and is reverted. `git revert` of that revert lands, amended to omit the test. `mergeq revert cache` then said "already reverted", and the file stayed.
 
-**Trigger:** `cache` adds `cache.py` and a test, and is reverted. `git revert` of that revert lands, amended to omit the test.
+**Cause.** `EarlierReverts.isReverted` required that the commit which names the revert undoes all of it.
 
-**Expected:** `mergeq revert cache` removes `cache.py`. **Got:** "change cache is already reverted by change undo; if a later change has restored its edits, revert that one", and `cache.py` stays.
+**Fix.** Such a commit also counts if it has only edits of the exact revert, or all its edits of one file. A message alone still proves nothing.
 
-**Control** (an exact revert of the revert): `cache` is reverted.
+**Cost.** None.
 
-**Cause** (from reading a7dfd71d): `EarlierReverts.isReverted` requires that the commit which names the revert undoes all of it.
-
-**Fix to try:** also accept a naming commit that undoes a part of the revert, or name that commit in the refusal.
-
-**Test.** `known-bugs/landing-partial-reland-cannot-be-reverted.py` is expected to fail.
+**Test.** `RevertTest.revertsAChangeAfterAnAmendedRevertOfItsRevert`.

@@ -36,7 +36,7 @@ The container keeps its id and position. One push never has both changes.
 | Rebase only if the former diff gives another tree | Built first. It saved the container one build, but that diff landed the contained change again after its revert, and after a force-push had removed it |
 | Refuse `urgent` with the remedy | Built first, and removed with the rebase |
 
-**Limit.** If a restored queue finds the contained change already on the mainline, it rebases nothing, and such a container fails as `merge_conflict`.
+A restored queue [rebases it too](restored-container-false-conflict.md).
 
 **Tests.** The `container*` tests of `ContainedBranchTest`, `HeldChangeTest.containedFixLandsAlthoughItsHeldContainerEditsItsFilesAgain`,
 `QueueOrderTest.urgentContainedChangeLandsInAPauseAndItsContainerAfterIt`.
