@@ -133,6 +133,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [Dead workers were called outdated](dead-workers-called-outdated.md)
 - [Urgency on a deep stack stalled the coordinator](deep-urgent-stack-stalls.md)
 - [A merge that discarded a change but edited its file marked it as landed](discarding-merge-counts-as-landed.md)
+- [The child of an amended parent landed the parent's earlier version (narrowed)](edit-applies-twice.md)
 - [A pass that ran nothing made a broken worker trusted](empty-pass-makes-worker-trusted.md)
 - [A waiting change showed an estimate of 0 s](estimate-of-zero.md)
 - [Cancelled workflows failed a valid change](extern-cancelled-workflow-counts-as-failure.md)
@@ -286,7 +287,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [A lost reply and a deleted branch opened a rollback whose remedies failed](landing-deleted-branch-keeps-rollback.md)
 - [A dismissed approval landed](landing-dismissed-approval-lands.md)
 - [Every submission was refused if a URL or a branch contained "declined"](landing-name-contains-declined.md)
-- [`revert` calls a change reverted after an amended revert of its revert (open)](landing-partial-reland-cannot-be-reverted.md)
+- [`revert` called a change reverted after an amended revert of its revert](landing-partial-reland-cannot-be-reverted.md)
 - [A queue that was added again took a rollback for another cluster](landing-readded-queue-misses-rollback.md)
 - [A cancelled change's commit stayed on the server after its queue was removed](landing-removed-queue-keeps-pins.md)
 - [Resetting a branch on which a change had landed by mistake failed that change elsewhere](landing-reset-of-other-branch-fails-change.md)
@@ -306,6 +307,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [The Maven recipe skipped tests whose output is in a JAR](maven-test-output-in-jar.md)
 - [An author's merge restored a deleted file](merge-restores-deleted-file.md)
 - [An invalid users file breaks the client of release 0.4](old-client-fails-on-credentials-problem.md)
+- [Old disks went unnoticed if only a further queue had lost requests](old-disks-further-fence-unread.md)
 - [One failed check on a failing worker can mark the mainline broken (open)](one-check-declares-a-breakage.md)
 - [A change that lost every run of a job with one worker](one-worker-job-never-final.md)
 - [`submit --wait` never returned after its coordinators were replaced](ops-K2-wait-outlives-coordinators.md)
@@ -405,6 +407,8 @@ Each account has the symptom, the cause, the fix and its test.
 - [The page does not show that a change was reverted (open)](page-revert-leaves-no-trace.md)
 - [A freeze hid a pause, and the dialog promised that urgent changes land](page-urgent-pause-in-freeze.md)
 - [The page showed four wrong states](page-wrong-states.md)
+- [A branch landed without the lines or words that a partial revert had removed](partial-revert-counts-as-edit.md)
+- [A paused leader landed an abandoned push after a rollback (narrowed)](paused-leader-lands-abandoned-push.md)
 - [A planner that kept throwing stopped its queue silently](planner-exception-is-silent.md)
 - [The progress guard stopped idle platforms](progress-busy-platform-stops-queue.md)
 - [The progress guard kept an urgent change behind a slow build](progress-guard-delays-urgent-change.md)
@@ -467,7 +471,10 @@ Each account has the symptom, the cause, the fix and its test.
 - [A leader that no peer could call kept leading](raft-unreachable-leader-keeps-leading.md)
 - [A recovery kept discarded cursors valid in two cases](recover-keeps-discarded-cursor.md)
 - [`mergeq tests` omitted a test that passed in its runner's own rerun](rerun-flakes-not-ranked.md)
+- [A cancelled pull request confirmed itself after a restore (narrowed)](restore-confirms-cancelled-pull-request.md)
+- [`restore` continued without the fence of a further queue](restore-leaves-further-fence.md)
 - [A code host that is restored from a backup reuses numbers](restored-code-host.md)
+- [A restored container failed as a conflict](restored-container-false-conflict.md)
 - [The Bazel recipe never ran a rule with `#` in its name](results-bazel-hash-in-name-skips-rule.md)
 - [The Bazel recipe ignored `--build_manual_tests`](results-bazel-manual-tests-unbuilt.md)
 - [An edit of a loaded `.scl` file landed without a build of its users](results-bazel-scl-edit-unbuilt.md)
@@ -530,6 +537,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [A submodule read another repository by its former name (narrowed)](submodule-former-name.md)
 - [Leftovers in the checkout of a target command](target-checkout-leftovers.md)
 - [A target command that wraps a recipe was skipped when its own inputs changed](target-wrapper-inputs-stale.md)
+- [The test of a backup acted on production (narrowed)](test-restore-acts-on-production.md)
 - [A queue could be added before its coordinator had the connection](unconnected-queue-takes-branches.md)
 - [Secrets in uploaded test reports reached every reader of the queue](uploaded-reports-unmasked.md)
 - [A hold made a change older than its prerequisite](verdict-batch-prerequisite-order-lost.md)

@@ -2,6 +2,7 @@ package io.mergeq.git.history;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import io.mergeq.git.GitException;
 import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.ModifiedPaths.Diff;
@@ -9,20 +10,25 @@ import io.mergeq.git.TreeMerger;
 import io.mergeq.git.history.CommitGraph.Commit;
 import io.mergeq.git.history.CommitGraph.CommitSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 
 /**
  * Refuses a branch with an earlier version of a commit that has landed, such as the child of an amended parent. Git would apply an edit twice
  * if the amendment has moved it, and would land those that the amendment has removed.
  *
- * <p>An amendment and a rebase keep the author's time, and a squashed landing has the time of its first commit and the subjects of all.
+ * <p>An amendment and a rebase keep the author's time and usually the subject, and a squashed landing has the time of its first commit and the subjects of all.
  */
 record AmendedCommitCheck(LandedCommits landed, BranchRepair repair) {
     /** More commits than this with one author and time come from a script, so that the time identifies none. */
     private static final int MAX_COMMITS_PER_TIME = 4;
+
+    /** What a code host adds to a subject in a squashed message. */
+    private static final Pattern HOST_DECORATION = Pattern.compile("^\\* | \\(#\\d+\\)$");
 
     /** A {@code commit} of the mainline that {@code landing} has added: that squashed landing itself, or a commit that it has merged. */
     private record LandedVersion(Commit commit, Commit landing) {}
@@ -82,28 +88,33 @@ record AmendedCommitCheck(LandedCommits landed, BranchRepair repair) {
         return candidates;
     }
 
-    /** Returns the {@code commits} that {@code landing} does not list, and whose time or subject it has. */
-    private List<Commit> listCopies(Commit landing, List<Commit> commits) throws GitException {
-        List<Commit> unlisted = commits.stream()
-                .filter(commit -> !landing.listedCommits().contains(commit.id()))
+    /** Returns the {@code commits} that {@code version} does not list, and whose subject it has. Unless it lists several, it has their time too. */
+    private List<Commit> listCopies(Commit version, List<Commit> commits) throws GitException {
+        List<String> ids = commits.stream()
+                .filter(commit -> !version.listedCommits().contains(commit.id()))
+                .filter(commit ->
+                        version.listedCommits().size() > 1 || commit.author().equals(version.author()))
+                .map(Commit::id)
                 .toList();
-        Set<String> namedIds = new TreeSet<>();
-        if (landing.listedCommits().size() > 1 && !unlisted.isEmpty()) {
-            CommitReader reader = new CommitReader(repair.mirror().getGit());
-            Set<String> lines = new TreeSet<>();
-            reader.readCommits(
-                    List.of(landing.id()),
-                    List.of("%B"),
-                    row -> row.get(0).lines().filter(line -> !line.isBlank()).forEach(lines::add));
-            reader.readCommits(unlisted.stream().map(Commit::id).toList(), List.of("%H", "%s"), row -> {
-                if (lines.contains(row.get(1))) {
-                    namedIds.add(row.get(0));
-                }
-            });
+        if (ids.isEmpty()) {
+            return List.of();
         }
-        return unlisted.stream()
-                .filter(commit -> commit.author().equals(landing.author()) || namedIds.contains(commit.id()))
-                .toList();
+        Set<String> lines = new HashSet<>();
+        List<String> copyIds = new ArrayList<>();
+        new CommitReader(repair.mirror().getGit())
+                .readCommits(Lists.asList(version.id(), ids.toArray(String[]::new)), List.of("%H", "%s", "%B"), row -> {
+                    if (row.get(0).equals(version.id())) {
+                        row.get(2)
+                                .lines()
+                                .forEach(line ->
+                                        lines.add(HOST_DECORATION.matcher(line).replaceAll("")));
+                    } else if (!row.get(1).isEmpty()
+                            && lines.contains(
+                                    HOST_DECORATION.matcher(row.get(1)).replaceAll(""))) {
+                        copyIds.add(row.get(0));
+                    }
+                });
+        return repair.graph().selectCommits(copyIds).stream().toList();
     }
 
     private boolean repeatsAnyHunk(Commit landing, List<Commit> copies) throws GitException {
