@@ -51,3 +51,23 @@ is above the log's, or one of a later epoch, was written from entries that the c
 **Tests.** `FenceGuardTest.clusterWithOldDisksLandsNothingUntilItIsRestored`, `FencedNodeTest.clusterWithEmptyDisksRefusesRequestsAboutChanges`.
 
 **What remains.** A cluster without a repository has no fence, which the expected failure above shows. Nothing shows the loss of only the requests that followed the latest fence.
+
+## Workers as witnesses
+
+A coordinator now tells each worker the epoch, sequence and time of the latest event, at most 250 ms old. The worker names it in the first message of each stream.
+After a linearizable read, a coordinator that lacks this event in the same epoch refuses requests about changes, lands nothing, and closes every worker's stream. The worker then shows the same event to the next coordinator.
+That needs no repository, and covers all but the last second.
+
+| Option | Why not |
+| --- | --- |
+| Compare the sequence alone | An old cluster reaches it just by running. The event's time tells the two histories apart |
+| Start an epoch, pause and hold, as a recovery does | It would race with the refusal that the fence causes, and answer 404 for the lost changes |
+| Store the witness on the worker's disk | After a power cut it would help, but an operator who resets a cluster on purpose would have to erase every worker too |
+| Use CI jobs or clients as witnesses | Submitted code can read a job's token, and any user could then stop the cluster |
+| Refuse the first start if its marker cannot be written | Creating the marker by hand means "has started", so a read-only configuration could never start |
+
+**What remains.** The cluster answers, and can land, until a worker has reconnected. If every worker has restarted too, and the fence shows nothing, the coordinators' inputs equal those of a correct start, so nothing can detect the loss.
+
+**Cost.** One field in each direction of the worker protocol, which release 0.6 ignores, and up to four linearizable reads a second on each coordinator while events occur. A worker's token can stop the cluster until it is revoked and the coordinators restart.
+
+**Test.** `WitnessedLossTest`.

@@ -95,6 +95,13 @@ groups:
         annotations:
           summary: The CI system accepts or starts no jobs. See 'mergeq status'.
 
+      - alert: MergeqRequestsLost
+        expr: max by (job) (mergeq_problem{kind="requests_lost"}) == 1
+        labels:
+          severity: critical
+        annotations:
+          summary: The cluster has started from empty or old disks, and refuses requests. See 'mergeq status'.
+
       - alert: MergeqPlannerStalled
         expr: max by (job) (mergeq_problem{kind="queue_stalled"}) == 1
         for: 2m

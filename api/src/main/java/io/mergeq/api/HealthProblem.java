@@ -26,7 +26,8 @@ public record HealthProblem(
         WORKER_DISK_FULL,
         CI_RUN_STUCK,
         NOTIFICATIONS_FAILING,
-        QUEUE_STALLED;
+        QUEUE_STALLED,
+        REQUESTS_LOST;
 
         /** Returns whether a client of release 0.6, which fails on any other kind, can read this one. New kinds go last. */
         public boolean isKnownToRelease06() {

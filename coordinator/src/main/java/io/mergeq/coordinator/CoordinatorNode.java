@@ -37,6 +37,7 @@ import io.mergeq.coordinator.rpc.ClonePermitEndpoint;
 import io.mergeq.coordinator.rpc.PeerClient;
 import io.mergeq.coordinator.rpc.PeerEndpoint;
 import io.mergeq.coordinator.rpc.SubmoduleEndpoint;
+import io.mergeq.coordinator.rpc.WitnessCheck;
 import io.mergeq.coordinator.rpc.WorkerAuthenticator;
 import io.mergeq.coordinator.rpc.WorkerEndpoint;
 import io.mergeq.coordinator.storage.QueueStore;
@@ -153,12 +154,18 @@ public final class CoordinatorNode implements AutoCloseable {
                 repository -> catalog.map(configs -> configs.getConfig(repository)));
         controller.start();
         transport.addPeerService(new PeerEndpoint(loop, controller.getPeerService()));
+        StaleStateCheck stateCheck = new StaleStateCheck();
+        WitnessCheck witnesses = new WitnessCheck(controller.getQueueService(), stateCheck::recordLoss);
+        addCloseAction(witnesses::close);
+        witnesses.start();
+        health.addCheck(HealthProblem.Kind.REQUESTS_LOST, witnesses::findLoss);
         WorkerAuthenticator workers = new WorkerAuthenticator(config.credentials(), transport);
         workers.addService(new WorkerEndpoint(
                 loop,
                 controller.getWorkerGateway(),
                 config.credentials(),
-                new WorkerProblemCheck(health, InstantSource.system())));
+                new WorkerProblemCheck(health, InstantSource.system()),
+                witnesses));
         catalog.ifPresent(configs -> {
             SubmoduleEndpoint submodules = new SubmoduleEndpoint(
                     controller.getQueueService(),
@@ -199,7 +206,7 @@ public final class CoordinatorNode implements AutoCloseable {
         transport.addPeerService(targetEndpoint);
         addCloseAction(HealthMonitor.start(health, transport)::close);
         transport.start();
-        QueueDirectory queues = QueueDirectory.SIMULATED;
+        QueueDirectory queues = QueueDirectory.createSimulated(stateCheck);
         WriteGate gate = WriteGate.OPEN;
         if (catalog.isPresent()) {
             QueueSupervisor supervisor = startQueues(
@@ -209,7 +216,8 @@ public final class CoordinatorNode implements AutoCloseable {
                     lostRuns.orElseThrow(),
                     controller,
                     logs,
-                    targetCommands);
+                    targetCommands,
+                    stateCheck);
             targetEndpoint.setAnalyzers(
                     name -> supervisor.findServices(name).orElseThrow().getTargets());
             addCloseAction(TargetCommandOffloader.start(targetCommands, transport)::close);
@@ -241,7 +249,8 @@ public final class CoordinatorNode implements AutoCloseable {
             LostRunCheck lostRuns,
             Controller controller,
             BuildLogReader logs,
-            CommandScheduler targetCommands)
+            CommandScheduler targetCommands,
+            StaleStateCheck stateCheck)
             throws IOException {
         SharedThreads threads = new SharedThreads();
         addCloseAction(threads::close);
@@ -257,8 +266,8 @@ public final class CoordinatorNode implements AutoCloseable {
                         targetCommands,
                         new NodeDirectories(config.dataDirectory()),
                         new CodeHosts(),
-                        new StaleStateCheck(),
-                        new ReplacementCheck(threads.createStepExecutor())),
+                        stateCheck,
+                        new ReplacementCheck(threads.createStepExecutor(), stateCheck::findWitnessedLoss)),
                 catalog);
         addCloseAction(supervisor::close);
         addCloseAction(lostRuns.start(controller.getQueueService(), health, threads)::close);

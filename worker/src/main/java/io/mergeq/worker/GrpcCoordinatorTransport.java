@@ -36,6 +36,7 @@ final class GrpcCoordinatorTransport implements CoordinatorTransport, Closeable 
     private final Map<RpcAddress, Status.Code> loggedFailures = new HashMap<>();
 
     private @Nullable GrpcConnection latestConnection;
+    private SessionProto.@Nullable EventWitness witness;
 
     GrpcCoordinatorTransport(EventLoop loop, WorkerConfig config) {
         this.loop = loop;
@@ -88,6 +89,7 @@ final class GrpcCoordinatorTransport implements CoordinatorTransport, Closeable 
         private final Runnable onClosed;
         private final ManagedChannel channel;
         private final StreamObserver<SessionProto.WorkerMessage> requests;
+        private boolean hasSentMessage;
 
         GrpcConnection(RpcAddress address, Consumer<CoordinatorMessage> onMessage, Runnable onClosed) {
             this.address = address;
@@ -99,7 +101,12 @@ final class GrpcCoordinatorTransport implements CoordinatorTransport, Closeable 
 
         @Override
         public void sendMessage(WorkerMessage message) {
-            requests.onNext(WorkerMessageCodec.encodeMessage(message));
+            SessionProto.WorkerMessage encoded = WorkerMessageCodec.encodeMessage(message);
+            requests.onNext(
+                    hasSentMessage || witness == null
+                            ? encoded
+                            : encoded.toBuilder().setWitness(witness).build());
+            hasSentMessage = true;
         }
 
         @Override
@@ -112,6 +119,9 @@ final class GrpcCoordinatorTransport implements CoordinatorTransport, Closeable 
             CoordinatorMessage message = CoordinatorMessageCodec.decodeMessage(encoded);
             loop.execute(() -> {
                 loggedFailures.remove(address);
+                if (encoded.hasWitness()) {
+                    witness = encoded.getWitness();
+                }
                 onMessage.accept(message);
             });
         }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,7 @@ public final class ReplacementCheck {
     private record Read(long deadlineNs, CountDownLatch completion) {}
 
     private final Executor executor;
+    private final Supplier<Optional<String>> lossFinder;
     private final Map<FenceGuard, Read> runningReads = new ConcurrentHashMap<>();
     /** The guards whose latest read has shown a later epoch. */
     private final Set<FenceGuard> replacedGuards = ConcurrentHashMap.newKeySet();
@@ -35,6 +37,12 @@ public final class ReplacementCheck {
     private volatile @Nullable FenceGuard defaultGuard;
 
     public ReplacementCheck(Executor executor) {
+        this(executor, Optional::empty);
+    }
+
+    /** {@code lossFinder} returns the cause and the remedy if a worker has shown that the cluster has lost entries, which stops all queues too. */
+    public ReplacementCheck(Executor executor, Supplier<Optional<String>> lossFinder) {
+        this.lossFinder = lossFinder;
         this.executor = executor;
     }
 
@@ -70,7 +78,8 @@ public final class ReplacementCheck {
                 .filter(replacedGuards::contains)
                 .map(FenceGuard::describeReplacement)
                 .sorted()
-                .findFirst();
+                .findFirst()
+                .or(lossFinder);
     }
 
     private Read startRead(FenceGuard guard) {

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.git.GitException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
@@ -26,6 +27,18 @@ public final class StaleStateCheck {
     private final Supplier<Long> deadlineNs = Suppliers.memoize(() -> System.nanoTime() + MAX_WAIT.toNanos());
     private final CountDownLatch firstAttempt = new CountDownLatch(1);
     private volatile @Nullable String refusal;
+
+    /** The refusal for a loss that no fence shows. */
+    private volatile @Nullable String witnessedLoss;
+
+    /** Refuses all requests from now on, with {@code message}. */
+    public void recordLoss(String message) {
+        witnessedLoss = message;
+    }
+
+    public Optional<String> findWitnessedLoss() {
+        return Optional.ofNullable(witnessedLoss);
+    }
 
     /** Returns whether the state is at least as recent as the fence. Otherwise the caller repeats the call later. */
     public boolean compareState(FenceGuard guard) {
@@ -75,7 +88,7 @@ public final class StaleStateCheck {
 
     /** Like {@link #requireCurrentState}, but does not wait for the first comparison. */
     public void requireNoRefusal() {
-        String message = refusal;
+        String message = refusal != null ? refusal : witnessedLoss;
         if (message != null) {
             throw new ServiceUnavailableException(ServiceUnavailableException.Reason.UNAVAILABLE, message);
         }

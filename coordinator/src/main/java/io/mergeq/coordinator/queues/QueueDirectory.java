@@ -3,6 +3,7 @@ package io.mergeq.coordinator.queues;
 import io.mergeq.api.ApiException;
 import io.mergeq.codehost.WebhookHint;
 import io.mergeq.config.CodeHostConfig;
+import io.mergeq.coordinator.landing.StaleStateCheck;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.QueueSettings;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -13,6 +14,21 @@ import java.util.Optional;
 public interface QueueDirectory {
     /** For a cluster that simulates builds. */
     QueueDirectory SIMULATED = name -> Optional.empty();
+
+    /** Like {@link #SIMULATED}, with the refusals of {@code stateCheck}. */
+    static QueueDirectory createSimulated(StaleStateCheck stateCheck) {
+        return new QueueDirectory() {
+            @Override
+            public Optional<QueueServices> findServices(QueueName name) {
+                return Optional.empty();
+            }
+
+            @Override
+            public void requireCurrentState() {
+                stateCheck.requireNoRefusal();
+            }
+        };
+    }
 
     /**
      * Returns the services of the queue {@code name}, or nothing if the cluster simulates builds. It blocks only for a queue whose services

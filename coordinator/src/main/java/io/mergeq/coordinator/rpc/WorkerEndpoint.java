@@ -13,9 +13,14 @@ import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.CoordinatorMessageCodec;
 import io.mergeq.protocol.session.SessionProto;
+import io.mergeq.protocol.session.SessionProto.EventWitness;
 import io.mergeq.protocol.session.WorkerMessage;
 import io.mergeq.protocol.session.WorkerMessageCodec;
 import io.mergeq.protocol.session.WorkerServiceGrpc;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves worker streams, and passes on only the messages about sessions that the caller owns. Flow control bounds the
@@ -30,8 +35,15 @@ public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBas
     private final WorkerGateway gateway;
     private final Credentials credentials;
     private final WorkerProblemCheck problems;
+    private final WitnessCheck witnesses;
 
-    public WorkerEndpoint(EventLoop loop, WorkerGateway gateway, Credentials credentials, WorkerProblemCheck problems) {
+    public WorkerEndpoint(
+            EventLoop loop,
+            WorkerGateway gateway,
+            Credentials credentials,
+            WorkerProblemCheck problems,
+            WitnessCheck witnesses) {
+        this.witnesses = witnesses;
         this.problems = problems;
         this.loop = loop;
         this.gateway = gateway;
@@ -57,6 +69,15 @@ public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBas
         /** Confined to the event loop. */
         private boolean closed;
 
+        /** Confined to the event loop. */
+        private @Nullable EventWitness sentWitness;
+
+        /** What the worker has named, until it is compared. It must keep that value meanwhile, so it gets no other. */
+        private volatile @Nullable EventWitness uncheckedWitness;
+
+        /** Confined to the calls of {@link #onNext}. */
+        private CompletableFuture<Void> comparison = CompletableFuture.allOf();
+
         WorkerCall(ServerCallStreamObserver<SessionProto.CoordinatorMessage> call) {
             this.call = call;
         }
@@ -64,7 +85,16 @@ public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBas
         @Override
         public void sendMessage(CoordinatorMessage message) {
             if (!closed && call.isReady()) {
-                call.onNext(CoordinatorMessageCodec.encodeMessage(message));
+                SessionProto.CoordinatorMessage encoded = CoordinatorMessageCodec.encodeMessage(message);
+                EventWitness witness = witnesses.getLatestWitness();
+                if (witness != null
+                        && !Objects.equals(witness, sentWitness)
+                        && uncheckedWitness == null
+                        && witnesses.findLoss().isEmpty()) {
+                    sentWitness = witness;
+                    encoded = encoded.toBuilder().setWitness(witness).build();
+                }
+                call.onNext(encoded);
             }
         }
 
@@ -74,6 +104,14 @@ public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBas
             Status authentication = checkCredential();
             if (!authentication.isOk()) {
                 closeCall(() -> call.onError(authentication.asException()));
+                return;
+            }
+            compareWitness(encoded);
+            Optional<String> loss = witnesses.findLoss();
+            if (loss.isPresent()) {
+                // The worker then names its event to the next coordinator.
+                closeCall(() -> call.onError(
+                        Status.FAILED_PRECONDITION.withDescription(loss.get()).asException()));
                 return;
             }
             loop.execute(() -> {
@@ -98,6 +136,17 @@ public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBas
         @Override
         public void onCompleted() {
             closeCall(call::onCompleted);
+        }
+
+        /** Each message repeats a comparison that has failed. Submitted code can read a CI job's token, so that is no witness. */
+        private void compareWitness(SessionProto.WorkerMessage encoded) {
+            if (encoded.hasWitness() && caller.canOpenSession(caller.subject())) {
+                uncheckedWitness = encoded.getWitness();
+            }
+            EventWitness witness = uncheckedWitness;
+            if (witness != null && comparison.isDone()) {
+                comparison = witnesses.compareWitness(caller.subject(), witness).thenRun(() -> uncheckedWitness = null);
+            }
         }
 
         private Status checkCredential() {
