@@ -62,6 +62,6 @@ A smaller farm admits ordered changes unverified. It keeps groups for a burst be
 
 - Flakes in two such probes, after failures that a conflict has caused, let the later change win. So does a sustained overload, for the cost above. `BacklogConflictTest.earlierChangeWinsAfterTwoFlakesOrUnderOverload` is expected to fail.
 - A change that waits outside the model because one of its targets has 1,000 modelled changes can be overtaken on its other targets.
-- A restarted planner keeps no order if the recent arrivals are many. Keeping it stalled a queue whose planner restarts every two build durations:
+- A restarted planner keeps no order [if the recent arrivals are sustained](bugs/groups-order-lost-after-restart.md). Keeping it stalled a queue whose planner restarts every two build durations:
   the results of finished probes are not replicated, and showing that a change may be overtaken takes up to four rounds. A backlog still needs that long between restarts.
 - `GitFaultsIT` keeps groups off. Its submissions overload the queue, and such changes may be overtaken.

@@ -19,7 +19,7 @@ A model listed these from the documents. Each row says what the system does now.
 | 12 | Changes wait without limit on `jobs.yaml`, a branch rule or a hook | [Repairs land](bugs/builds-known-k23-fix-of-jobs-cannot-land.md), and [a declined change blocks no other](bugs/git-transaction-hook-stops-landing.md). An unknown branch rule still stops the queue, and is named |
 | 13 | `submit --wait` hangs, and the run with 1,000 workers did not drain | The hang is [fixed](bugs/ops-K2-wait-outlives-coordinators.md). The run has not been repeated |
 | 14 | The queue stops with a majority alive | [Fixed for five coordinators; three have no safe fix](bugs/k11-second-fault.md) |
-| 15 | A suspended or cloned machine, or a container, outlives its slot | No fix: no process can observe it. They are assumptions of P3 |
+| 15 | A suspended or cloned machine, or a container, outlives its slot | [A suspension is counted](bugs/builds-outlive-their-slot.md). The others are assumptions of P3 |
 | 16 | Builds exceed a lowered budget until they finish | Kept. The budget in force falls as they finish, and cancelling them was [a bug](bugs/verdict-lower-budget-cancels-builds.md) |
 | 17 | A push completes without a quorum, and a write with status 503 can take effect | No fix: a request in flight cannot be recalled. Each was decided with a quorum |
 | 18 | A change waits for up to 8 passes, or without a build | Kept. Both bound a cost, and the README now mentions the passes |

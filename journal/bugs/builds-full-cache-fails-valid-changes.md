@@ -39,8 +39,7 @@ Real workers on ext4 disks of 48 MiB, one run each.
 
 ## What remains
 
-- A build that fills a disk and empties it between two samples, 1 s apart, and prints no error, looks like any failure.
-  So does one that exceeds a quota and then deletes over 1 GiB. No real quota was tested.
+- A build that exceeds a quota and then deletes over 1 GiB looks like any failure. [Briefly full disks](brief-full-disk-fails-valid-change.md) are detected. No real quota was tested.
 - A change that fills a disk waits with the problem, instead of failing, if other programs leave less than half of it and less than 16 GiB, or if it writes outside the data directory.
 - While a build runs alone, the worker's other slots wait for up to two builds.
 

@@ -20,7 +20,7 @@ If it fails there twice, the new command decides. Such a change gains nothing by
 | Let the lander require the repair's jobs while the mainline is broken | Other changes would get verdicts from jobs that may never land |
 
 Test: `JobRepairTest`. A model, as reviewer, found that the first version kept `MERGEQ_CHANGE_ID` in that run, so a change could remove a job that examines changes.
-Cost: up to four commands in one such build. A worker on which only that job is broken also lets its repair pass.
+Cost: up to four commands in one such build. The job must [also have failed on another worker](job-repair-passes-on-broken-worker.md).
 
 ## A job whose labels no worker has
 It never runs, so its repair waits. The queue cannot waive it safely. Take two clusters with the same log and the same change, which removes a job. In one, the label is misspelled. In the other,

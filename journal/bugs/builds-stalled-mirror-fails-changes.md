@@ -21,14 +21,7 @@ A passed check does not clear it; only a fetch for the same change does, or a mi
 **Tags.** With 100 tags or more, a worker reused a listing for every change that had been submitted before it, also after the mirror had caught up. A listing now covers only the submissions up to the newest one
 whose commits the mirror had at that time. `CheckoutContentTest.listingOfALaggingMirrorIsNotReusedForALaterSubmission` shows it.
 
-A mirror that has a change's commits can still lack a tag that was pushed after them, and `buildBehindALaggingMirrorHasATagThatIsNewerThanItsCommits` is expected to fail. Neither option was built:
-
-| Option | Problem |
-| --- | --- |
-| Wait until the mirror has the change's pin | A mirror that copies only branches and tags would stop every build |
-| Wait until the mirror's tags equal the primary's | So would one that filters tags, and where every landing is tagged they are seldom equal |
-
-**Not fixed.** An object that a lagging Git LFS server lacks still fails the build. The manual says to name the primary's server.
+Newer tags and Git LFS objects have [their own account](lagging-mirror-lacks-tag-or-lfs.md).
 
 **Tests.** `CommandBuildExecutorTest.commitThatALaggingMirrorLacksIsAProblemOfTheWorker`, which replaces `buildOfACommitThatTheRemoteLacksIsLost`, and
 `CheckoutContentTest.submoduleCommitThatOnlyTheWorkersMirrorLacksDoesNotCountAgainstTheChange`.

@@ -1,11 +1,13 @@
-# One failed check on a failing worker can mark the mainline broken (open)
+# One failed check on a failing worker marked the mainline broken
 
-`MainlineMonitor.isCorroborated` accepts one failed check if builds of three changes have failed on its targets. Those three can share one defective dependency. If the check ran on a
-failing worker, the mainline is reported as broken until the next check passes.
+A model found it in simulation. With one failing worker and one defect that has two to five dependents, the mainline was reported as broken in 8 of 160 cases, until the next check passed.
 
-With one failing worker and one defect that has two to five dependents, that happened in 8 of 160 simulated cases. No valid change failed or stayed pending.
+**Cause.** `MainlineMonitor.isCorroborated` accepted one failed check if builds of three changes had failed on its targets. Those could share one defective dependency, or the check's worker.
 
-**One fix was tried, and undone.** Counting the failures only if no pending change is in all of their trees still left false breakages for two of the test's eight workers. Their cause was not examined.
-It would also delay the detection of a real breakage in a busy package, where most builds share dependencies.
+**Fix.** The three failures must be on other workers than the check, if there are any, and have no common suspect. Otherwise a second check decides, on another worker.
 
-**Test.** `FlakyMainlineTest.failingWorkerAndOneDefectDoNotBreakTheMainline` is expected to fail.
+**Also tried.** Only the rule about suspects left false breakages for two of the test's eight workers.
+
+**Cost.** A real breakage among builds with a common suspect is declared one check later. Without any corroboration, six seeds of `mixed` gave the same results.
+
+**Test.** `FlakyMainlineTest.failingWorkerAndOneDefectDoNotBreakTheMainline`.

@@ -16,5 +16,8 @@ builds once.
 **Limits.** A quarantine still covers all targets if it is from release 0.6 and was not renewed, if the cluster is at rules version 5, or if the test has no recorded
 failure and no `--target`. So does any quarantine on a worker of release 0.6. The Maven recipe does not apply such a quarantine to a class that several modules have in `src`.
 
+The case without a recorded failure has no fix but a refusal. The same command and the same later failure come from a team that meant this target's test and from one that meant another's,
+and a build of one target does not show the other. Binding the quarantine to the first target that fails would choose the defect just as often.
+
 **Test.** `TestQuarantineTest.otherTargetsApplyOnlyToLaterBuilds`, `TestRoutesTest.quarantineCoversTheTargetsInWhichTheTestHasFailed`, `RecipeResultsIT`,
 `RecipeDifferentialIT`.

@@ -5,12 +5,13 @@ so the linter never saw `cart`.
 
 **Cause.** The passes of a failed command counted for the steps that it had omitted.
 
-**Fix.** They count only if the command starts one program or itself writes `targets.tsv`, and the report directory has no file `partial`. A recipe creates that file
-unless `MERGEQ_COMMAND_PROGRAM` names a recipe, so a script that wraps one is covered too.
+**Fix.** They count only if the command starts one program or itself writes `targets.tsv`, and the report directory has the file `complete`. A recipe creates that file
+if `MERGEQ_COMMAND_PROGRAM` names a recipe, so a script that wraps one is covered too.
 
-**Other options.** Comparing process ids was built first. It takes a script that ends with `exec` for the recipe itself, which is wrong for a target command. Voiding
+**Other options.** A file `partial` for the opposite case came first, and left out every script that did not know of it.
+Comparing process ids was built first. It takes a script that ends with `exec` for the recipe itself, which is wrong for a target command. Voiding
 passes after another build's unattributed failure was not built.
 
-**Cost.** After a flake, such commands build all targets again.
+**Cost.** After a flake, such commands build all targets again. So does a team's own script of release 0.6, until it creates the file.
 
 **Test.** `TestReportCollectorTest.passesOfAFailedBuildAreReusableOnlyIfNoStepWasOmitted`.

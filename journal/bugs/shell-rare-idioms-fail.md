@@ -8,6 +8,6 @@ A model listed it from the manual's and the journal's known limits. Both are val
 
 **Cost.** In such a text, an arithmetic error skips one command, as in plain Bash.
 
-**Limit.** The wrapper has `@`, so `$(xargs -I@ grep ...)` without a match still fails.
+The wrapper has `"$@"`, so for the placeholder `@` it gets that character from `printf`.
 
-**Test.** `ShellScriptTest.runsCommonIdiom`.
+**Tests.** `ShellScriptTest.runsCommonIdiom` and `runsGrepUnderXargsWithAnAtSign`.

@@ -10,5 +10,7 @@ because a name must stay stable. A raw upload loses its messages unless it has `
 **Cost.** Messages also lose harmless values, such as the working directory.
 
 **Limits.** A secret that only another step of the pipeline has is not masked, and neither is one in a name of a raw upload.
+No mask can remove either: mergeq never has that value, so it is like any other text. Only dropping all messages and names would, and those are what an upload is for.
+The CI's own log shows the same text.
 
 **Test.** `EnvironmentMaskTest`, `CiRunRoutesTest.rawUploadLosesItsMessagesByDefault`.
