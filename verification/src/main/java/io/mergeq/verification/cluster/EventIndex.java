@@ -10,6 +10,7 @@ import io.mergeq.verification.log.EventHandlers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -246,9 +247,11 @@ public final class EventIndex {
                 && !restoresByTimeMs.containsKey(build.releasedAtMs);
     }
 
+    /** Returns the landings in the order of the log. */
     public List<LogEntry> listLandings() {
         return changes.values().stream()
                 .filter(change -> change.state == ChangeState.LANDED)
+                .sorted(Comparator.comparingLong(change -> change.finalCursor))
                 .map(change -> Objects.requireNonNull(change.verdict))
                 .toList();
     }
