@@ -8,7 +8,7 @@ Figures are geometric means over the tuning seeds 1 to 6 unless stated.
 The timeline of one run showed two causes:
 
 - `OutageScan` compares failures with the rate that it has learned, mostly from single builds. A third of all probes fail, so under overload its score is always at the threshold, and only a failed check is missing.
-  The check of the broken target supplied it. The "outage" began 35 minutes before the breakage.
+  The check of the broken target supplied it. The "outage" began 49 minutes before the breakage.
 - `FaultPeriods` then ignored every failure. No defect was found, soon 97% of the builds failed, and those failures kept the outage open for an hour after the repair.
 
 ## Decision
