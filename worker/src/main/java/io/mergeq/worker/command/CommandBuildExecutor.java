@@ -72,6 +72,7 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
     private final WorkerRepositories repositories;
     private final DiskGuard guard;
     private volatile CompletableFuture<?> firstClone = CompletableFuture.allOf();
+    private final Deadline firstCloneDeadline;
 
     /**
      * Creates an executor, after killing every build process that an earlier worker on {@code dataDirectory} left.
@@ -115,6 +116,7 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
         this.logSink = logSink;
         this.config = config;
         this.fetchRetryTimeout = fetchRetryTimeout;
+        this.firstCloneDeadline = Deadline.after(fetchRetryTimeout);
         this.directory = Files.createDirectories(WorkerDisk.getBuildsDirectory(dataDirectory))
                 .toRealPath();
         ProcessMarker marker = ProcessMarker.forWorker(directory);
@@ -139,6 +141,7 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
     public List<WorkerProblem> listProblems() {
         List<WorkerProblem> recorded = problems.listProblems();
         return outages.findProblem()
+                .or(this::findSlowClone)
                 .map(outage -> Stream.concat(
                                 Stream.of(outage), recorded.stream().filter(problem -> problem.kind() != outage.kind()))
                         .toList())
@@ -235,6 +238,15 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
             LOGGER.warn("Cannot read the mirror: {}", e.getMessage());
         }
         firstClone = CompletableFuture.runAsync(() -> cloneRepository(repository), repository.fetchThreads());
+    }
+
+    private Optional<WorkerProblem> findSlowClone() {
+        return firstClone.isDone() || !firstCloneDeadline.hasPassed()
+                ? Optional.empty()
+                : Optional.of(
+                        new WorkerProblem(
+                                WorkerProblem.Kind.CANNOT_FETCH,
+                                "is still cloning the repository or waiting for its turn, and takes no build of it until then"));
     }
 
     private static void cloneRepository(WorkerRepository repository) {

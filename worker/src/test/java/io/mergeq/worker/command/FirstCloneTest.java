@@ -11,6 +11,7 @@ import io.mergeq.git.GitException;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,6 +42,7 @@ class FirstCloneTest {
         try (ExecutorFixture fixture = createFixture()) {
             fixture.startFirstClone(limiter);
             assertThat(fixture.listUnreachableRepositories()).containsExactly(BuildSource.DEFAULT.repository());
+            assertThat(fixture.listProblems()).isEmpty();
             permits.release();
             assertAcceptsAndPassesBuild(fixture);
         }
@@ -65,6 +67,21 @@ class FirstCloneTest {
         assertThat(cloneCount).hasValue(2);
     }
 
+    @Test
+    void reportsASlowCloneAsAProblem() throws IOException, InterruptedException {
+        Semaphore permits = new Semaphore(0);
+        try (ExecutorFixture fixture = createFixture(Duration.ZERO)) {
+            fixture.startFirstClone(clone -> {
+                permits.acquireUninterruptibly();
+                return clone.run();
+            });
+            assertThat(fixture.listProblems()).singleElement().asString().contains("is still cloning");
+            permits.release();
+            assertAcceptsAndPassesBuild(fixture);
+            assertThat(fixture.listProblems()).isEmpty();
+        }
+    }
+
     private void assertAcceptsAndPassesBuild(ExecutorFixture fixture) throws InterruptedException {
         ExecutorFixture.waitUntil(
                 "the end of the clone",
@@ -73,11 +90,15 @@ class FirstCloneTest {
     }
 
     private ExecutorFixture createFixture() throws IOException {
+        return createFixture(ExecutorFixture.LONG_DURATION);
+    }
+
+    private ExecutorFixture createFixture(Duration fetchRetryTimeout) throws IOException {
         BuildConfig config = new BuildConfig(
                 remote.getUrl(),
                 "test -e file",
                 ExecutorFixture.LONG_DURATION,
                 SandboxConfig.of(SandboxConfig.Type.NONE));
-        return new ExecutorFixture(directory.resolve("worker"), config, ExecutorFixture.LONG_DURATION);
+        return new ExecutorFixture(directory.resolve("worker"), config, fetchRetryTimeout);
     }
 }
