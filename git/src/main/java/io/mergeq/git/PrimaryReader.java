@@ -6,7 +6,6 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -30,13 +29,17 @@ public final class PrimaryReader {
 
     private static final Pattern MISSING_LFS_OBJECT_ERROR = Pattern.compile(MISSING_LFS_OBJECT);
     private static final String PEELED_SUFFIX = "^{}";
-    private static final Duration LFS_TIMEOUT = Duration.ofMinutes(30);
+
+    /** Git LFS cannot only ask for an object. A download that reaches this limit of 1 MiB shows it too, and cannot fill the disk. */
+    private static final List<String> FILE_SIZE_LIMIT_PREFIX =
+            List.of("/bin/sh", "-c", "ulimit -f 2048 && exec \"$@\"", "sh");
+
+    private static final String FILE_SIZE_LIMIT_ERROR = "file too large";
 
     /** Workers use a mirror to spare the primary. */
     private static final Optional<Integer> MAX_READS_PER_SECOND = Optional.of(2);
 
     private final String url;
-    private final Path directory;
     private final Mirror scratch;
     private Map<String, Tag> tagsByRef = Map.of();
     private boolean hasListing;
@@ -51,9 +54,8 @@ public final class PrimaryReader {
     /** Replaces the content of {@code directory}. */
     public PrimaryReader(String url, Path directory) throws IOException {
         this.url = url;
-        this.directory = directory;
         SubmoduleMirrors.deleteDirectory(directory);
-        this.scratch = Mirror.open(directory.resolve("tags"), url, MAX_READS_PER_SECOND);
+        this.scratch = Mirror.open(directory, url, MAX_READS_PER_SECOND);
     }
 
     public boolean hasUrl(String otherUrl) {
@@ -127,14 +129,14 @@ public final class PrimaryReader {
     }
 
     /** Returns whether the Git LFS server of the submodule to which {@code relativeUrls} lead, or of the repository, has an object. */
-    public boolean hasLfsObject(List<String> relativeUrls, String oid, long size) throws IOException {
-        Path lfsDirectory = directory.resolve("lfs");
+    public static boolean hasLfsObject(
+            String rootUrl, List<String> relativeUrls, String oid, long size, Path lfsDirectory) throws IOException {
+        SubmoduleMirrors.deleteDirectory(lfsDirectory);
         try {
-            Git git = Mirror.open(lfsDirectory, SubmoduleMirrors.resolveUrlChain(url, relativeUrls))
+            Git git = Mirror.open(lfsDirectory, SubmoduleMirrors.resolveUrlChain(rootUrl, relativeUrls))
                     .getGit()
                     .withResultCheck(result -> {})
-                    .withUserConfig()
-                    .withTimeout(LFS_TIMEOUT);
+                    .withUserConfig();
             String pointer =
                     "version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n".formatted(oid, size);
             String blob = git.runWithInput(pointer, "hash-object", "-w", "--stdin")
@@ -155,10 +157,14 @@ public final class PrimaryReader {
                             tree)
                     .output()
                     .strip();
-            git.runCommand("lfs", "fetch", Mirror.REMOTE, commit);
+            git.withCommandPrefix(FILE_SIZE_LIMIT_PREFIX)
+                    .runCommand("-c", "lfs.transfer.maxretries=1", "lfs", "fetch", Mirror.REMOTE, commit);
             return true;
         } catch (GitException e) {
-            if (MISSING_LFS_OBJECT_ERROR.matcher(String.valueOf(e.getMessage())).find()) {
+            String message = String.valueOf(e.getMessage());
+            if (message.contains(FILE_SIZE_LIMIT_ERROR)) {
+                return true;
+            } else if (MISSING_LFS_OBJECT_ERROR.matcher(message).find()) {
                 return false;
             }
             throw e;

@@ -10,9 +10,13 @@ import com.google.protobuf.Message;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CodeHosts;
 import io.mergeq.config.RepositoryCatalog;
+import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.RepositoryUrls;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.pullrequests.GitCredentialRefresher;
 import io.mergeq.git.PrimaryReader;
 import io.mergeq.git.SubmoduleMirrors;
 import io.mergeq.protocol.session.SubmoduleProto.FindCommitRequest;
@@ -43,7 +47,7 @@ public final class SubmoduleEndpoint extends SubmoduleServiceGrpc.SubmoduleServi
     private final RepositoryCatalog catalog;
     private final Path scratchDirectory;
 
-    /** One for each repository, so that a slow remote delays no other's questions. */
+    /** Two for each repository, so that a slow remote delays no other's questions, and a search for an object no listing of tags. */
     private final LoadingCache<String, Executor> executors =
             CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(this::createExecutor));
 
@@ -58,7 +62,13 @@ public final class SubmoduleEndpoint extends SubmoduleServiceGrpc.SubmoduleServi
             .expireAfterWrite(Duration.ofMinutes(10))
             .build();
 
-    /** Only the executor of its repository uses a reader. */
+    /** A client keeps its token until that expires. */
+    private final LoadingCache<RepositoryConfig, CodeHost> codeHosts = CacheBuilder.newBuilder()
+            .expireAfterAccess(Duration.ofHours(1))
+            .build(CacheLoader.from(
+                    config -> CodeHosts.createClient(config.codeHost().orElseThrow(), config.landing())));
+
+    /** Only the executor for the tags of its repository uses a reader. */
     private final Map<String, PrimaryReader> readersByRepository = new ConcurrentHashMap<>();
 
     private interface PresenceTest {
@@ -79,7 +89,7 @@ public final class SubmoduleEndpoint extends SubmoduleServiceGrpc.SubmoduleServi
                     request.getUrlsList(),
                     request.getCommit(),
                     scratchDirectory.resolve(RepositoryUrls.createFileName(request.getRepository())));
-            sendResponse(request.getRepository(), observer, () -> findObject(request, test));
+            sendResponse("objects " + request.getRepository(), observer, () -> findObject(request, test));
         }
     }
 
@@ -87,9 +97,13 @@ public final class SubmoduleEndpoint extends SubmoduleServiceGrpc.SubmoduleServi
     public void findLfsObject(FindLfsObjectRequest request, StreamObserver<FindCommitResponse> observer) {
         boolean isValid = LFS_OID.matcher(request.getOid()).matches() && request.getSize() > 0;
         if (validateRequest(isValid, request.getUrlsList(), observer)) {
-            PresenceTest test = () -> openReader(request.getRepository())
-                    .hasLfsObject(request.getUrlsList(), request.getOid(), request.getSize());
-            sendResponse(request.getRepository(), observer, () -> findObject(request, test));
+            PresenceTest test = () -> PrimaryReader.hasLfsObject(
+                    findUrl(request.getRepository()),
+                    request.getUrlsList(),
+                    request.getOid(),
+                    request.getSize(),
+                    scratchDirectory.resolve(RepositoryUrls.createFileName(request.getRepository())));
+            sendResponse("objects " + request.getRepository(), observer, () -> findObject(request, test));
         }
     }
 
@@ -99,7 +113,7 @@ public final class SubmoduleEndpoint extends SubmoduleServiceGrpc.SubmoduleServi
         boolean isValid =
                 request.getObjectRefsCount() > 0 || request.getBucketDigestsCount() == PrimaryReader.BUCKET_COUNT;
         if (validateRequest(isValid, List.of(), observer)) {
-            sendResponse(request.getRepository(), observer, () -> readTags(request, requestNs));
+            sendResponse("tags " + request.getRepository(), observer, () -> readTags(request, requestNs));
         }
     }
 
@@ -114,9 +128,9 @@ public final class SubmoduleEndpoint extends SubmoduleServiceGrpc.SubmoduleServi
         return isValid;
     }
 
-    private <T> void sendResponse(String repository, StreamObserver<T> observer, Supplier<T> response) {
+    private <T> void sendResponse(String executorKey, StreamObserver<T> observer, Supplier<T> response) {
         Context call = Context.current();
-        executors.getUnchecked(repository).execute(() -> {
+        executors.getUnchecked(executorKey).execute(() -> {
             if (!call.isCancelled()) {
                 observer.onNext(response.get());
                 observer.onCompleted();
@@ -138,7 +152,14 @@ public final class SubmoduleEndpoint extends SubmoduleServiceGrpc.SubmoduleServi
                         .join()) {
             throw new IOException("no queue has the repository " + repository);
         }
-        return catalog.getConfig(repository).url();
+        RepositoryConfig config = catalog.getConfig(repository);
+        try {
+            return config.codeHost().isEmpty()
+                    ? config.url()
+                    : GitCredentialRefresher.resolveUrl(codeHosts.getUnchecked(config), config);
+        } catch (RuntimeException e) {
+            throw new IOException("temporary lack of the code host's credentials: " + e.getMessage(), e);
+        }
     }
 
     private Executor createExecutor() {

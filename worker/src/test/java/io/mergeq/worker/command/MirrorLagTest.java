@@ -131,7 +131,8 @@ class MirrorLagTest {
             @Override
             public FindCommitResponse findLfsObject(List<String> relativeUrls, String oid, long size) {
                 return FindCommitResponse.newBuilder()
-                        .setIsPresent(assertDoesNotThrow(() -> reader.hasLfsObject(relativeUrls, oid, size)))
+                        .setIsPresent(assertDoesNotThrow(() -> PrimaryReader.hasLfsObject(
+                                remote.getUrl(), relativeUrls, oid, size, directory.resolve("scratch"))))
                         .build();
             }
 
