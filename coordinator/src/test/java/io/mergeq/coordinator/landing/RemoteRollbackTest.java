@@ -182,6 +182,29 @@ class RemoteRollbackTest {
                 .doesNotThrowAnyException();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newLeaderNamesTheChangesThatAReplicaWithoutAFenceLacks(boolean acceptsLoss) throws IOException {
+        Path oldLeaderMirror = queue.getLeaderMirrorDirectory();
+        replaceRemote(replica);
+        queue.remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", "main^");
+        queue.remote.getRemoteGit().runCommand("update-ref", "-d", queue.options.fenceRef());
+        queue.remote.getRemoteGit().runCommand("gc", "--prune=now");
+        queue.replaceLeader();
+
+        queue.runLander();
+
+        assertThat(getRollback().lostChanges()).containsExactly(new ChangeId("first"), new ChangeId("second"));
+        decideRollback(acceptsLoss ? Action.ACCEPT_LOSS : Action.PUSH);
+        if (!acceptsLoss) {
+            queue.startLeader(Mirror.open(oldLeaderMirror, queue.remote.getUrl()));
+        }
+        queue.runLander();
+        queue.runBuilds();
+        landChange("third");
+        assertThat(queue.remote.listLandedChangeIds()).hasSize(acceptsLoss ? 1 : 3).endsWith("third");
+    }
+
     @Test
     void followsRemoteOnceOperatorAcceptsLoss() throws IOException {
         failOver(replica);
