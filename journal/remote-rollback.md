@@ -63,7 +63,6 @@ The only failure on the way was the model's: it refused to repeat an abandonment
 
 ## Limits
 - Until the next fetch, after 1 s or with a code host at most 30 s, a lost landing is still confirmed.
-- If the replica has no fence at all and the leader lacks the lost tip, landing stops with "another repository", and the lost changes are not named.
 - A leader that is paused between its read and its push can land an abandoned intent, if a rollback restores exactly the fence that it expects. The simulation excludes this.
   No check of the leader prevents it: the pause can follow the last check, and the remote then has the same refs and gets the same push as in a correct landing.
   It is [narrowed and detected](bugs/paused-leader-lands-abandoned-push.md). `RemoteRollbackTest.pausedLeaderDoesNotLandAnAbandonedIntentAfterARollback` is expected to fail.

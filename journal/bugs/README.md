@@ -470,6 +470,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [A leader with a stalled disk kept the leadership](raft-stalled-disk-keeps-leader.md)
 - [A leader that no peer could call kept leading](raft-unreachable-leader-keeps-leading.md)
 - [A recovery kept discarded cursors valid in two cases](recover-keeps-discarded-cursor.md)
+- [A replica without a fence passed for another repository (narrowed)](replica-without-fence.md)
 - [`mergeq tests` omitted a test that passed in its runner's own rerun](rerun-flakes-not-ranked.md)
 - [A cancelled pull request confirmed itself after a restore (narrowed)](restore-confirms-cancelled-pull-request.md)
 - [`restore` continued without the fence of a further queue](restore-leaves-further-fence.md)

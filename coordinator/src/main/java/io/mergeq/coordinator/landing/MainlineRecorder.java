@@ -155,7 +155,9 @@ public final class MainlineRecorder {
         UndecidedChanges initialChanges = queue.readState(MainlineRecorder::readUndecidedChanges);
         LandingRepository.UpdateFactory inspection =
                 repository.inspectUpdate(oldCommit, tip, initialChanges.submissions());
-        if (initialChanges.nextSequence() > 0) {
+        // The repository was identified before the rollback to this tip was opened.
+        if (initialChanges.nextSequence() > 0
+                && (state.rollback() == null || !state.rollback().remoteCommit().equals(tip))) {
             repository.requireSameRepository(oldCommit, tip);
         }
         if (!oldCommit.equals(tip)) {

@@ -140,7 +140,9 @@ record RollbackDetector(LandingQueue queue, LandingRepository repository, Landin
 
     private void openRollback(String oldCommit, String tip, @Nullable String newBranch) throws GitException {
         RemoteHistory history = repository.getHistory();
-        if (!history.tryFetchCommit(oldCommit) || !history.sharesHistory(tip, oldCommit)) {
+        // A new leader may never have fetched oldCommit, and a replica from before the first landing has no fence.
+        if ((!history.tryFetchCommit(oldCommit) || !history.sharesHistory(tip, oldCommit))
+                && !history.containsAnyBase(tip, queue.streamLandedChanges())) {
             repository.requireSameRepository(oldCommit, tip);
         }
         MainlineRollback rollback = createRollback(tip, newBranch, findLostLandings(oldCommit, tip));

@@ -1,5 +1,8 @@
 package io.mergeq.git.landing;
 
+import io.mergeq.git.GitChange;
+import io.mergeq.core.model.FinalChange;
+import java.util.stream.Stream;
 import com.google.common.collect.ImmutableSet;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeOutcome;
@@ -36,6 +39,14 @@ public record GitRemoteHistory(Mirror mirror) implements RemoteHistory {
     @Override
     public boolean sharesHistory(String tip, String commit) throws GitException {
         return RemoteIdentity.sharesHistory(mirror, commit, tip);
+    }
+
+    @Override
+    public boolean containsAnyBase(String tip, Stream<FinalChange> landings) throws GitException {
+        Set<String> commits = listCommits("--max-count=" + MAX_COMMIT_COUNT, tip);
+        return landings.limit(MAX_COMMIT_COUNT)
+                .flatMap(landing -> GitChange.fromPayload(landing.payload()).baseCommits().stream())
+                .anyMatch(commits::contains);
     }
 
     /** It starts from the queue's landings, because a new leader may never have fetched {@code oldCommit}. */

@@ -1,5 +1,7 @@
 package io.mergeq.git.landing;
 
+import io.mergeq.core.model.FinalChange;
+import java.util.stream.Stream;
 import io.mergeq.core.model.ChangeOutcome;
 import io.mergeq.git.GitException;
 import java.util.List;
@@ -14,6 +16,11 @@ public interface RemoteHistory {
 
     /** Returns whether this coordinator has {@code commit}, and it has an ancestor in common with {@code tip}. */
     boolean sharesHistory(String tip, String commit) throws GitException;
+
+    /** Returns whether {@code tip} has a commit from which one of {@code landings} has branched. That identifies the repository too. */
+    default boolean containsAnyBase(String tip, Stream<FinalChange> landings) throws GitException {
+        return false;
+    }
 
     /** Returns the elements of {@code landings} that the move from {@code oldCommit} to {@code tip} loses. Both list the newest first. */
     List<ChangeOutcome> findLostLandings(String oldCommit, String tip, Iterable<ChangeOutcome> landings)
