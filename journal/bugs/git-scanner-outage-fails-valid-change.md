@@ -28,7 +28,7 @@ If the hook declines all of one type, or has begun to accept the change, the ver
 
 Waiting after every refusal was not built. It would delay each true verdict, such as that for a secret, by the whole hour.
 
-**Cost.** Two or more further pushes for each `push_rejected`. After a new rule against a type that the mainline has, such a change fails an hour later; a new leader starts that hour again.
+**Cost.** Two or more further pushes for each `push_rejected`. After a new rule against a type that the mainline has, such a change fails an hour later; a new leader starts that hour again, so failovers that are more frequent postpone the verdict without limit.
 
 **Limit.** If the mainline's latest commits have no file of the type, or the scanner skips the directories of the copies, its outage answers every push like a rule against the change.
 `FailureIsolationTest.failsNoChangeWhileAHookAcceptsOnlyTheProbeThatItDoesNotScan` shows the former, and is expected to fail.

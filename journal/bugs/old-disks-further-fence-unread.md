@@ -10,6 +10,6 @@ Reading a queue's fence before the first answer about it was not built. A lost c
 
 **What remains.** A cluster that cannot reach its own repository serves requests until it can. Refusing them would stop the API whenever a coordinator restarts during an outage of that remote. The last minute's requests have no fence yet.
 
-**Cost.** While further queues are busy, the cluster's own repository gets a push of the fence every 30 s, even if its queue has never had a change.
+**Cost.** While further queues are busy, the cluster's own repository gets a push of the fence every 30 s, even if its queue has never had a change. On a code host that counts against the push rate, and a CI that ignores `[skip ci]` builds each one.
 
 **Test.** `FenceGuardTest.defaultFenceShowsTheLossOfARequestToAFurtherQueue`, which failed before.

@@ -66,7 +66,7 @@ That needs no repository, and covers all but the last second.
 | Use CI jobs or clients as witnesses | Submitted code can read a job's token, and any user could then stop the cluster |
 | Refuse the first start if its marker cannot be written | Creating the marker by hand means "has started", so a read-only configuration could never start |
 
-**What remains.** The cluster answers, and can land, until a worker has reconnected. If every worker has restarted too, and the fence shows nothing, the coordinators' inputs equal those of a correct start, so nothing can detect the loss.
+**What remains.** The cluster answers, and can land, until a worker has reconnected. If it has no workers or all have restarted too, and the fence shows nothing, the coordinators' inputs equal those of a correct start, so nothing can detect the loss.
 
 **Cost.** One field in each direction of the worker protocol, which release 0.6 ignores, and up to four linearizable reads a second on each coordinator while events occur. A worker's token can stop the cluster until it is revoked and the coordinators restart.
 

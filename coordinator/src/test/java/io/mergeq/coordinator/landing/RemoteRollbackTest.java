@@ -202,7 +202,9 @@ class RemoteRollbackTest {
         queue.runLander();
         queue.runBuilds();
         landChange("third");
-        assertThat(queue.remote.listLandedChangeIds()).hasSize(acceptsLoss ? 1 : 3).endsWith("third");
+        assertThat(queue.remote.listLandedChangeIds())
+                .hasSize(acceptsLoss ? 1 : 3)
+                .endsWith("third");
     }
 
     @Test

@@ -1,12 +1,11 @@
 package io.mergeq.git.landing;
 
-import io.mergeq.git.GitChange;
-import io.mergeq.core.model.FinalChange;
-import java.util.stream.Stream;
 import com.google.common.collect.ImmutableSet;
 import io.mergeq.core.model.ChangeId;
 import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.FinalChange;
 import io.mergeq.core.model.Verdict;
+import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.SquashedMessage;
@@ -16,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Reads the history of a real remote, through a mirror. */
 public record GitRemoteHistory(Mirror mirror) implements RemoteHistory {

@@ -1,10 +1,10 @@
 package io.mergeq.git.landing;
 
-import io.mergeq.core.model.FinalChange;
-import java.util.stream.Stream;
 import io.mergeq.core.model.ChangeOutcome;
+import io.mergeq.core.model.FinalChange;
 import io.mergeq.git.GitException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The operations on commits with which a rollback of the remote is recognized and repaired. Each {@code tip} has been fetched. */
 public interface RemoteHistory {
