@@ -13,13 +13,14 @@ The timeline of one run showed two causes:
 
 ## Decision
 
-- Checks that all name one target are no evidence of an outage while other builds pass.
+- Failed checks are no evidence of an outage while the failed targets of one have failed in all others, as broken targets do.
 - An outage explains a failure that names a target only until a build passes that was funded during it. So a real outage that spares some builds cannot sustain itself either.
 
 Together they lower p99 from 191 to 117 (-38%, standard error 5), and p50 from 132 to 68. The second rule does not act in this workload.
 `OutageRecognitionTest.brokenTargetAmongManyDefectsIsNoOutage` and `FaultPeriodsTest` show them.
 
-The cost: an outage in which only some builds fail, and name targets, now needs two failed checks without a common target.
+The cost: an outage whose failures name targets now needs two checks that fail on different ones.
+The first version asked only for one common target, and only while some builds passed. A reviewing model showed that large checks always share one, and a burst of confirming builds looked like a total outage.
 
 ## What did not work
 

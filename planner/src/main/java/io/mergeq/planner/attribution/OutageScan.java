@@ -96,6 +96,9 @@ final class OutageScan {
         /** The targets that every failed check has named. */
         private final Set<String> commonCheckTargets = new HashSet<>();
 
+        /** The fewest targets that a failed check has named. */
+        private int minCheckTargetCount = Integer.MAX_VALUE;
+
         private long totalDurationMs;
         private int passCount;
 
@@ -174,6 +177,7 @@ final class OutageScan {
         }
 
         private void retainCommonTargets(BuildWindow.Sample failedCheck) {
+            minCheckTargetCount = Math.min(minCheckTargetCount, failedCheck.targets.size());
             if (failedCheckCount == 0) {
                 commonCheckTargets.addAll(failedCheck.targets);
             } else {
@@ -182,11 +186,11 @@ final class OutageScan {
         }
 
         /**
-         * Returns whether one broken target explains the failed checks, while other builds pass. The checks then say nothing about the
-         * failures on other targets, which probes of several unverified changes have at any time.
+         * Returns whether the failed targets of one check have failed in all others, as broken targets do. The checks then say nothing
+         * about the failures on other targets, which probes of several unverified changes have at any time.
          */
         private boolean isBrokenTarget() {
-            return failureKind == FailureKind.NAMED_TARGET && !commonCheckTargets.isEmpty() && !isTotal();
+            return failureKind == FailureKind.NAMED_TARGET && commonCheckTargets.size() == minCheckTargetCount;
         }
 
         private boolean isTotal() {
