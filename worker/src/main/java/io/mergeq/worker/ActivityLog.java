@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.Locale;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,7 @@ final class ActivityLog implements ActivityRecorder, Closeable {
     private static final String FORMAT = "mergeq-activity/1";
     private static final long MAX_FILE_BYTES = 32 << 20;
     private static final int ROTATED_FILE_COUNT = 7;
+    private static final int ORIGIN_SAMPLE_COUNT = 5;
     private static final Logger LOGGER = LoggerFactory.getLogger(ActivityLog.class);
 
     private final RotatingFile file;
@@ -42,7 +44,11 @@ final class ActivityLog implements ActivityRecorder, Closeable {
     ActivityLog(Path dataDirectory, Clock wallClock, EventLoop loop) {
         this.file = new RotatingFile(dataDirectory.resolve(FILE_NAME), MAX_FILE_BYTES, ROTATED_FILE_COUNT);
         this.loop = loop;
-        this.originMs = wallClock.millis() - loop.getNowMs();
+        // A pause between the two reads of a sample can only lower it.
+        this.originMs = LongStream.generate(() -> wallClock.millis() - loop.getNowMs())
+                .limit(ORIGIN_SAMPLE_COUNT)
+                .max()
+                .orElseThrow();
     }
 
     void recordWorkerStart(String workerName, int slotCount) {

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
@@ -33,6 +34,22 @@ class DataDirectoryTest {
 
         assertThat(Files.readString(logDirectory.resolve(ActivityLog.FILE_NAME)))
                 .contains("\"time_ms\":7100", "\"lease_deadline_ms\":6100");
+    }
+
+    @Test
+    void pauseBetweenTheFirstClockReadsDoesNotShiftTheRecords(@TempDir Path logDirectory) throws IOException {
+        VirtualEventLoop loop = new VirtualEventLoop();
+        InstantSource pausingClock = () -> {
+            Instant now = Instant.ofEpochMilli(100 + loop.getNowMs());
+            loop.skipTime(loop.getNowMs() == 0 ? 200 : 0);
+            return now;
+        };
+        try (ActivityLog log = new ActivityLog(logDirectory, pausingClock.withZone(ZoneOffset.UTC), loop)) {
+            log.recordWorkerStart("worker", 1);
+        }
+
+        assertThat(Files.readString(logDirectory.resolve(ActivityLog.FILE_NAME)))
+                .contains("\"time_ms\":300");
     }
 
     @Test
