@@ -60,7 +60,8 @@ The delay is at least twice the latest completed step, or a slow merge would los
 
 ## Proposed fixes that were not built
 
-Each was rejected by argument alone; none was tried. The bugs are open.
+Each was rejected by argument alone; none was tried. The bugs are open, but other fixes have narrowed [the restore](bugs/restored-code-host.md#limit),
+[the lost runners](bugs/ci-lost-runners-count-as-failures.md) and [the release branch](bugs/release-branch-unprotected.md).
 
 | Bug | Proposal | Objection |
 | --- | --- | --- |

@@ -13,8 +13,8 @@ which is one on a small budget. A lost run that nothing cancelled blocked its ch
 | Situation | Action |
 | --- | --- |
 | A cancelling run has been overdue for `start_timeout` | `OverdueRunReplacer` ends it, and an adopted run takes over its branch and slot |
-| A needed run has no report of any kind after `start_timeout` plus three times the latest delay of a first report | It is cancelled, and its job gets a run with another slot. A leader replaces no further run while that one is unreported |
-| Buildbot has stored the change, has no buildset for it, and has scheduled a run that it stored at least 2 s later, in two inquiries | The run has ended, and its slot is free. The replacement supplies that later run |
+| A needed run has no report of any kind after `start_timeout` plus three times the latest delay of a first report | It is cancelled, and its job gets a run with another slot. A leader replaces one run of each build, and no further run until the CI has reported that one or a later one with its checks |
+| Buildbot has stored the change, has no buildset for it, and has scheduled a run of the same repository, queue and checks that it stored at least 2 s later, in two inquiries | The run has ended, and its slot is free. The replacement supplies that later run |
 
 | Other option | Why not |
 | --- | --- |
@@ -28,7 +28,7 @@ An incomplete buildset now ends with its last request, and stays open while any 
 
 **Cost.** One further run in an outage of the CI that exceeds `start_timeout`, and one query of Buildbot for each 50 silent runs that it does not know. An overdue run gets a new id.
 
-**Limits.** Only Buildbot with `--ci-buildbot-url` shows that a push is lost. On another CI the slot needs `mergeq ci release`, and until then a second lost push blocks its change.
+**Limits.** Only Buildbot with `--ci-buildbot-url` shows that a push is lost. On another CI the slot needs `mergeq ci release`. So does a build whose replacement is lost too.
 By reading, a kill between Buildbot's scheduling of a change and the end of that poll makes it build the branch twice, which P3 assumes that no CI does.
 
-**Tests.** `CiSimulationTest.lostPushDelaysNoVerdict`, `ciThatNoticesPushesLongAfterTheStartTimeoutGivesAllVerdicts`, `GiteaCiIT.buildbotPassesFailsAndCancelsRuns`, and `fault-tests/run team-ci --lose-push`.
+**Tests.** `CiSimulationTest.lostPushDelaysNoVerdict`, `furtherLostPushIsReplacedWhileTheFirstKeepsItsSlot`, `ciThatNoticesPushesLongAfterTheStartTimeoutGivesAllVerdicts`, `BuildbotCancellerTest`, `GiteaCiIT.buildbotPassesFailsAndCancelsRuns`, and `fault-tests/run team-ci --lose-push`.

@@ -15,11 +15,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Cancels the build requests of a run's branch through Buildbot's REST API. These can include requests for mainline commits,
@@ -82,24 +84,51 @@ public final class BuildbotCanceller implements CiCanceller {
     }
 
     /**
-     * Returns those of the unscheduled {@code commits} that Buildbot stored before a run that it has scheduled. A scheduler gets each change
-     * once, in order, and never reads the stored ones, so it has missed these in a crash or rejected them. A poller that has crashed too can
+     * Returns those of the unscheduled {@code commits} that Buildbot stored before a run of the same job that it has scheduled. A scheduler
+     * handles the changes in order, also with a timer, so it has missed these in a crash or rejected them. A poller that has crashed too can
      * repeat a change in its next poll, which is one reason why the caller needs the same answer twice.
      */
     private static Set<String> findSkippedCommits(
             JsonClient api, List<String> commits, List<JsonNode> scheduledStamps) {
-        long latestScheduledAtS = scheduledStamps.stream()
+        List<JsonNode> unscheduledChanges = listChanges(api, commits);
+        if (unscheduledChanges.isEmpty()) {
+            return Set.of();
+        }
+        List<String> latestCommits = scheduledStamps.stream()
                 .filter(stamp -> stamp.path("branch").asText().contains(CiSetup.BRANCH_DIRECTORY + "/"))
-                .mapToLong(stamp -> stamp.path("created_at").asLong())
-                .max()
-                .orElse(0);
-        return Lists.partition(commits, MAX_COMMITS_PER_QUERY).stream()
-                .flatMap(part -> listResources(api, "changes", "revision=" + String.join("&revision=", part)).stream())
-                .filter(change ->
-                        Json.requireValue(change, "/sourcestamp/created_at").asLong()
-                                <= latestScheduledAtS - MIN_RESTART_DURATION_S)
+                .sorted(Comparator.comparingLong(
+                        stamp -> -stamp.path("created_at").asLong()))
+                .map(stamp -> stamp.path("revision").asText())
+                .limit(MAX_COMMITS_PER_QUERY)
+                .toList();
+        Map<List<String>, Long> scheduledTimesByJob = listChanges(api, latestCommits).stream()
+                .collect(Collectors.toMap(BuildbotCanceller::identifyJob, BuildbotCanceller::getStoredAtS, Math::max));
+        return unscheduledChanges.stream()
+                .filter(change -> getStoredAtS(change) + MIN_RESTART_DURATION_S
+                        <= scheduledTimesByJob.getOrDefault(identifyJob(change), 0L))
                 .map(change -> Json.requireValue(change, "/revision").asText())
                 .collect(Collectors.toSet());
+    }
+
+    private static List<JsonNode> listChanges(JsonClient api, List<String> commits) {
+        return Lists.partition(commits, MAX_COMMITS_PER_QUERY).stream()
+                .flatMap(part -> listResources(api, "changes", "revision=" + String.join("&revision=", part)).stream())
+                .toList();
+    }
+
+    /** Returns the repository, queue and checks of {@code change}. Any other may have another scheduler, on another master. */
+    private static List<String> identifyJob(JsonNode change) {
+        return Stream.concat(
+                        Stream.of(change.path("repository").asText()),
+                        change.path("comments")
+                                .asText()
+                                .lines()
+                                .filter(line -> line.startsWith("Mergeq-Queue: ") || line.startsWith("Mergeq-Check: ")))
+                .toList();
+    }
+
+    private static long getStoredAtS(JsonNode change) {
+        return Json.requireValue(change, "/sourcestamp/created_at").asLong();
     }
 
     private JsonClient openApi() {

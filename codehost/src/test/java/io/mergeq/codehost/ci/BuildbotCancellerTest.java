@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The buildsets of three runs are open. The first has no open request, and the request of the second cannot be cancelled. */
 class BuildbotCancellerTest {
@@ -66,6 +68,26 @@ class BuildbotCancellerTest {
         assertThat(canceller.findEndedRuns(RUNS)).containsExactly(RUNS.get(0));
     }
 
+    @ParameterizedTest
+    @CsvSource({"app, test, 102, true", "app, test, 101, false", "tools, test, 102, false", "app, lint, 102, false"})
+    void unscheduledChangeHasEndedOnlyIfALaterRunOfItsJobWasScheduled(
+            String repository, String check, long storedAtS, boolean expectedEnded) {
+        CiRun lost = new CiRun(
+                "mergeq/build/b9", "9".repeat(40), List.of("test"), new CiReporter.Account("ci"), Instant.EPOCH);
+        server.createContext("/api/v2/changes", exchange -> {
+            try (exchange) {
+                byte[] body = (exchange.getRequestURI().getQuery().contains(lost.commit())
+                                ? formatChanges(lost.commit(), "app", "test", 100)
+                                : formatChanges(RUNS.get(0).commit(), repository, check, storedAtS))
+                        .getBytes(UTF_8);
+                exchange.sendResponseHeaders(200, body.length);
+                exchange.getResponseBody().write(body);
+            }
+        });
+
+        assertThat(canceller.findEndedRuns(List.of(lost)).contains(lost)).isEqualTo(expectedEnded);
+    }
+
     @Test
     void refusalOfOneRequestStopsNoOther() {
         assertThatThrownBy(() -> canceller.cancelRuns(RUNS))
@@ -73,5 +95,11 @@ class BuildbotCancellerTest {
                         PartialCancellationException.class,
                         error -> assertThat(error.getProgress())
                                 .isEqualTo(Map.of(RUNS.get(0), Progress.ENDED, RUNS.get(2), Progress.STOPPING)));
+    }
+
+    private static String formatChanges(String commit, String repository, String check, long storedAtS) {
+        return """
+                {"changes": [{"revision": "%s", "repository": "%s", "comments": "Mergeq-Check: %s",
+                  "sourcestamp": {"created_at": %d}}]}""".formatted(commit, repository, check, storedAtS);
     }
 }

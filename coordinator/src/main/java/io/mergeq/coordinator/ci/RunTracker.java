@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,8 +29,11 @@ final class RunTracker {
     private final Queue<Long> recentPassDurationsMs = EvictingQueue.create(100);
     private final Map<String, TrackedRun> runsByCommit = new LinkedHashMap<>();
 
-    /** How many workflows the latest ended run of each job had. No host announces that number. */
+    /** How many workflows the latest passed run of each job had. No host announces that number. */
     private final Map<List<String>, Integer> workflowCountsByChecks = new HashMap<>();
+
+    /** The latest push of each job that the CI has reported. */
+    private final Map<List<String>, Long> reportedPushNumbersByChecks = new HashMap<>();
 
     private final CiClient client;
     private final CiSettings settings;
@@ -83,11 +87,6 @@ final class RunTracker {
         }
         CiRunState state = run.computeState(observation.withExpectedWorkflows(
                 run.run.branch(), workflowCountsByChecks.getOrDefault(run.run.checks(), 0)));
-        if (state.hasEnded()) {
-            workflowCountsByChecks.put(
-                    run.run.checks(),
-                    observation.listPushWorkflows(run.run.branch()).size());
-        }
         if (run.isLateStatus(state)) {
             runsByCommit.values().stream()
                     .dropWhile(other -> !other.equals(run))
@@ -95,11 +94,23 @@ final class RunTracker {
         }
         if (state.hasReport()) {
             run.findUnreportedDurationMs().ifPresent(durationMs -> latestReportDelayMs = durationMs);
+            reportedPushNumbersByChecks.merge(
+                    run.run.checks(),
+                    Objects.requireNonNull(run.getRecord().ciBranch()).pushNumber(),
+                    Math::max);
         }
         run.recordState(state, readAtMs);
         if (state.phase() == CiRunState.Phase.PASSED) {
             recentPassDurationsMs.add(run.getDurationMs());
+            workflowCountsByChecks.put(
+                    run.run.checks(),
+                    observation.listPushWorkflows(run.run.branch()).size());
         }
+    }
+
+    /** Returns whether the CI has reported a run with the checks of {@code branch} that was pushed after it. */
+    synchronized boolean hasReportedLaterPush(CiBranch branch) {
+        return reportedPushNumbersByChecks.getOrDefault(branch.checks(), 0L) > branch.pushNumber();
     }
 
     /** Returns the time without any report after which the CI has probably lost a push. */

@@ -6,6 +6,7 @@ import io.mergeq.codehost.ci.CiClient;
 import io.mergeq.coordinator.WriteGate;
 import io.mergeq.coordinator.lease.RunInputs;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.model.BuildResult;
@@ -51,7 +52,7 @@ final class CiSimulation {
     boolean isGateOpen = true;
     int passedGroupCount;
     private final Duration pushInterval;
-    private final int budget;
+    private int budget;
     private final boolean allowsRestores;
     private final Map<ChangeId, Command> submissions = new LinkedHashMap<>();
     private final Set<ChangeId> defectiveIds = new HashSet<>();
@@ -122,6 +123,11 @@ final class CiSimulation {
 
     private static CiSettings createSettings(OptionalLong timeoutMs, boolean failsFast) {
         return new CiSettings(timeoutMs, 40_000, failsFast, 10_000, 0, 4);
+    }
+
+    void setBudget(int newBudget) {
+        budget = newBudget;
+        cluster.applyCommand(new Control.SetBudget(newBudget, "admin"));
     }
 
     Optional<String> findProblem() {

@@ -106,6 +106,28 @@ class CiSimulationTest {
         }
     }
 
+    @Test
+    void furtherLostPushIsReplacedWhileTheFirstKeepsItsSlot() {
+        CiSimulation simulation = new CiSimulation(1, SimulatedCi.Kind.UNCANCELLABLE, Duration.ZERO);
+        simulation.submitChange(new ChangeId("before"), false);
+        simulation.checkVerdicts();
+        // One slot is free at a time, so no hedge can stand in for the lost run.
+        for (int lossCount = 1; lossCount <= 2; lossCount++) {
+            ChangeId id = new ChangeId("c" + lossCount);
+            simulation.setBudget(lossCount);
+            simulation.ci.pushesBeforeLoss = 0;
+            simulation.submitChange(id, false);
+            simulation.runFor(Duration.ofMinutes(5));
+            assertThat(simulation.cluster.getView().getLedger().getRuns())
+                    .hasSize(lossCount)
+                    .allMatch(run -> run.getSpec().isAdopted());
+
+            simulation.setBudget(lossCount + 1);
+            simulation.runFor(Duration.ofMinutes(5));
+            assertThat(simulation.cluster.getView().findVerdict(id)).isInstanceOf(Verdict.Landed.class);
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     void ciThatNoticesPushesLongAfterTheStartTimeoutGivesAllVerdicts(SimulatedCi.Kind kind) {
