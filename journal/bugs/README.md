@@ -144,6 +144,9 @@ Each account has the symptom, the cause, the fix and its test.
 - [One push exceeded GitHub's limit of workflow runs](extern-push-exceeds-workflow-limit.md)
 - [A second page of check runs stopped all reads](extern-second-page-starves-reads.md)
 - [The timeout released runs with a queued job](extern-timeout-ignores-queued-job.md)
+- [A pause at a worker's start made `verify` report P3](farm-activity-log-shifted.md)
+- [The first fetches of a new farm stopped submissions and landings](farm-clones-saturate-git-server.md)
+- [The leader warned of lost pins that were only new](farm-new-pin-taken-for-lost.md)
 - [A merge that only records ancestry could not land](field-ancestry-merge-fails.md)
 - [A branch with a cherry-pick of a landing was refused](field-backported-landing-refused.md)
 - [The Bazel recipe missed edges through another repository or a `label_flag`](field-bazel-indirect-dependency-missed.md)
