@@ -136,7 +136,8 @@ final class SubmissionAdmission {
                 && retryCount < MAX_RETRY_COUNT
                 && (retryCount == 0 || refusals.rowKeySet().stream().anyMatch(reservedCounts::contains));
         CompletableFuture<List<Optional<Rejection>>> refusedResults = retries
-                ? proposal.thenComposeAsync(unused -> executeCommands(refused, executor, retryCount + 1), loop)
+                ? proposal.handle((result, error) -> refused)
+                        .thenComposeAsync(commands -> executeCommands(commands, executor, retryCount + 1), loop)
                 : CompletableFuture.completedFuture(
                         refused.stream().map(refusalFinder).toList());
         return admittedResults.thenCombine(refusedResults, (first, second) -> {
