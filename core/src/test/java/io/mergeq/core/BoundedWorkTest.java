@@ -17,8 +17,10 @@ import io.mergeq.core.model.InMemoryChangeHistory;
 import io.mergeq.core.model.SessionId;
 import io.mergeq.core.state.PendingChange;
 import io.mergeq.core.state.QueueView;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -141,6 +143,27 @@ class BoundedWorkTest {
 
     @ParameterizedTest
     @ValueSource(ints = {50, 500})
+    void moveReadsNoChangeOncePerSharedTarget(int targetCount) {
+        int changeCount = 400;
+        for (int index = 0; index < changeCount; index++) {
+            submitChange("wide" + index, null, createTargets(targetCount));
+            fundBuild("wide" + index);
+        }
+        for (String target : createTargets(targetCount)) {
+            submitChange(target, null, target);
+            applyCommand(new Command.CancelChange(new ChangeId(target), "admin", true));
+        }
+        PendingChange last = getChange("wide" + (changeCount - 1));
+
+        long stepCount = countSteps(() -> applyCommand(new Control.SetChangeUrgent(last.getId(), true, "admin")));
+
+        assertThat(stepCount).isBetween(1L, 16L * changeCount + 4L * targetCount);
+        assertThat(getChange("wide0").getRunningBuilds().get(0).getOmittedDependencies())
+                .containsExactly(last);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 500})
     void commandsThatCannotEndAHoldReadNoSuspect(int suspectCount) {
         submitChange("first", null, "app");
         for (int index = 0; index < suspectCount; index++) {
@@ -151,6 +174,32 @@ class BoundedWorkTest {
         assertThat(countSteps(() -> submitChange("other", null, "other"))).isZero();
         applyCommand(new Command.CancelChange(new ChangeId("first"), "admin", true));
         assertThat(getChange("suspect0")).isNotNull();
+    }
+
+    @Test
+    void departuresContradictExactlyTheSharedTargets() {
+        Random random = new Random(1);
+        List<List<String>> targetLists = IntStream.range(0, 12)
+                .mapToObj(index -> random.ints(List.of(2, 30, 400, 5_000).get(index % 4), 0, 4_000)
+                        .mapToObj(target -> "target" + target)
+                        .toList())
+                .toList();
+        IntStream.range(0, 12)
+                .forEach(index ->
+                        submitChange("c" + index, null, targetLists.get(index).toArray(String[]::new)));
+        List<String> headTargets = getChange("c11").getSpec().targets();
+        fundBuild("c11");
+        Set<String> affectedTargets = new HashSet<>();
+
+        for (int index = 0; index < 11; index++) {
+            applyCommand(new Command.CancelChange(new ChangeId("c" + index), "admin", true));
+            affectedTargets.addAll(targetLists.get(index));
+
+            assertThat(getChange("c11").getBuildRecords().get(0).contradictedTargets())
+                    .isEqualTo(headTargets.stream()
+                            .filter(affectedTargets::contains)
+                            .toList());
+        }
     }
 
     private long countSteps(Runnable action) {

@@ -411,17 +411,18 @@ public final class BuildManager {
     /** Like {@link #refuteBuilds(PendingChange, PendingChange, boolean)}, for the builds that {@code filter} selects. */
     public void refuteBuilds(PendingChange head, PendingChange dependency, boolean landed, Predicate<Build> filter) {
         state.graph.countSteps(1);
-        List<String> sharedTargets = null;
+        // Most builds of a head are contradicted on the same targets, and share one list of them.
+        List<String> previousTargets = null;
+        List<String> contradictedTargets = List.of();
         for (Build build : head.getBuilds()) {
             if (build.includesDependency(dependency) != landed
                     && filter.test(build)
                     && build.getRecord().cancelReason() != CancelReason.INVALIDATED) {
-                if (!build.isContradictedOnAllTargets()) {
-                    if (sharedTargets == null) {
-                        sharedTargets = head.getSpec().getSharedTargets(dependency.getSpec());
-                    }
-                    build.recordContradiction(sharedTargets);
+                if (!build.getRecord().contradictedTargets().equals(previousTargets)) {
+                    previousTargets = build.getRecord().contradictedTargets();
+                    contradictedTargets = build.computeContradictedTargets(dependency);
                 }
+                build.recordContradiction(contradictedTargets);
                 if (!landed) {
                     passes.recordAbsentChange(build);
                 }

@@ -86,16 +86,7 @@ public record ChangeSpec(
         if (affectsAllTargets() || other.affectsAllTargets()) {
             return targets;
         }
-        if (targets.size() > other.targets.size()) {
-            return other.getSharedTargets(this);
-        }
-        List<String> sharedTargets = new ArrayList<>();
-        for (String target : targets) {
-            if (other.listsTarget(target)) {
-                sharedTargets.add(target);
-            }
-        }
-        return sharedTargets;
+        return TargetSet.computeIntersection(targets, other.targets);
     }
 
     public ChangeSpec withAdditionalTargets(List<String> additionalTargets) {

@@ -1,5 +1,6 @@
 package io.mergeq.core.model;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -7,6 +8,9 @@ import java.util.TreeSet;
 
 /** A mutable set of targets, in which {@link ChangeSpec#ALL_TARGETS} stands for every target. */
 public final class TargetSet {
+    /** Beyond it, searching for each element of the shorter list takes fewer comparisons than reading both. */
+    private static final int MAX_MERGED_SIZE_RATIO = 8;
+
     private final Set<String> targets = new TreeSet<>();
 
     public static TargetSet of(List<String> targets) {
@@ -32,6 +36,33 @@ public final class TargetSet {
                 : targets.stream()
                         .filter(target -> Collections.binarySearch(sortedTargets, target) < 0)
                         .toList();
+    }
+
+    /** Returns the elements of {@code first} that are literally in {@code second}. Both must be sorted. */
+    public static List<String> computeIntersection(List<String> first, List<String> second) {
+        List<String> intersection = new ArrayList<>();
+        if (first.size() > MAX_MERGED_SIZE_RATIO * second.size()) {
+            for (String target : second) {
+                int index = Collections.binarySearch(first, target);
+                if (index >= 0) {
+                    intersection.add(first.get(index));
+                }
+            }
+        } else if (second.size() > MAX_MERGED_SIZE_RATIO * first.size()) {
+            first.stream()
+                    .filter(target -> Collections.binarySearch(second, target) >= 0)
+                    .forEach(intersection::add);
+        } else {
+            for (int firstIndex = 0, secondIndex = 0; firstIndex < first.size() && secondIndex < second.size(); ) {
+                int order = first.get(firstIndex).compareTo(second.get(secondIndex));
+                if (order == 0) {
+                    intersection.add(first.get(firstIndex));
+                }
+                firstIndex += order <= 0 ? 1 : 0;
+                secondIndex += order >= 0 ? 1 : 0;
+            }
+        }
+        return intersection;
     }
 
     /** Like {@link #intersects}, for two lists of which {@code sortedTargets} is sorted. */

@@ -19,7 +19,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class Build {
     public static final Comparator<Build> FUNDING_ORDER =
             Comparator.comparingLong(build -> build.getId().value());
+
+    /** A dependency is narrow if the head has this many times its targets. */
+    private static final int NARROW_SIZE_RATIO = 64;
 
     /** The runs that hold slots, in order of their start. */
     @Internal
@@ -179,10 +181,35 @@ public final class Build {
         return omitted;
     }
 
-    /** Returns whether no further outcome can add a contradicted target to this build of one change, which is not invalidated. */
-    @Internal
-    public boolean isContradictedOnAllTargets() {
-        return record.contradictedTargets().size() == getTargets().size();
+    /** Returns the targets of this build of one change, which is not invalidated, that {@code dependency} affects and no outcome has contradicted. */
+    List<String> listValidTargets(PendingChange dependency) {
+        ChangeSpec head = getHead().getSpec();
+        List<String> contradicted = record.contradictedTargets();
+        if (contradicted.size() == head.targets().size()) {
+            return List.of();
+        } else if (head.affectsAllTargets() || dependency.getSpec().affectsAllTargets()) {
+            return removeTargets(head.targets(), contradicted);
+        }
+        List<String> otherTargets = dependency.getSpec().targets();
+        // The first way reads every target of the head, but compares fewer after each departure of a wide dependency.
+        return NARROW_SIZE_RATIO * otherTargets.size() > head.targets().size()
+                ? TargetSet.computeIntersection(removeTargets(head.targets(), contradicted), otherTargets)
+                : TargetSet.computeDifference(
+                        TargetSet.computeIntersection(head.targets(), otherTargets), contradicted);
+    }
+
+    /** {@code removedTargets} must be a subsequence of {@code targets}. */
+    private static List<String> removeTargets(List<String> targets, List<String> removedTargets) {
+        List<String> remaining = new ArrayList<>();
+        int removedCount = 0;
+        for (String target : targets) {
+            if (removedCount < removedTargets.size() && target.equals(removedTargets.get(removedCount))) {
+                removedCount++;
+            } else {
+                remaining.add(target);
+            }
+        }
+        return remaining;
     }
 
     /** Returns the unresolved dependencies in the build's tree, in queue order, without reading the omitted ones. */
@@ -288,14 +315,26 @@ public final class Build {
         }
     }
 
+    /** Returns the sorted union of the contradicted targets and {@link #listValidTargets}. */
+    @Internal
+    public List<String> computeContradictedTargets(PendingChange dependency) {
+        List<String> targets = listValidTargets(dependency);
+        if (targets.isEmpty()) {
+            return record.contradictedTargets();
+        }
+        List<String> union = new ArrayList<>(record.contradictedTargets());
+        union.addAll(targets);
+        // This merges the two sorted runs.
+        Collections.sort(union);
+        return List.copyOf(union);
+    }
+
+    /** Replaces the contradicted targets by {@code targets}, a sorted superset. */
     @Internal
     public void recordContradiction(List<String> targets) {
-        if (targets.equals(record.contradictedTargets()) || targets.stream().allMatch(record::isContradictedOn)) {
-            return;
+        if (targets.size() > record.contradictedTargets().size()) {
+            record = record.withContradictedTargets(targets);
         }
-        TreeSet<String> union = new TreeSet<>(record.contradictedTargets());
-        union.addAll(targets);
-        record = record.withContradictedTargets(List.copyOf(union));
     }
 
     /** Applies {@code mutation}, and moves this build to the list of its head that fits its new state. */

@@ -70,6 +70,14 @@ public final class DependencyGraph {
         return builtChanges;
     }
 
+    /** Returns the changes of {@code queues} that follow {@code change} and have had a build, in queue order. */
+    public List<PendingChange> listBuiltChangesBehind(List<TargetQueue> queues, PendingChange change) {
+        List<PendingChange> changes =
+                new ConflictSearch(this, queues, change.getRank(), Long.MAX_VALUE).collectBuiltChanges();
+        changes.sort(PendingChange.QUEUE_ORDER);
+        return changes;
+    }
+
     /** Counts a build of {@code member}, which may be held. */
     public void recordFunding(PendingChange member) {
         if (member.fundedBuildCount++ == 0 && member.graph != null) {

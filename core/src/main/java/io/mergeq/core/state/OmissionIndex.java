@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 @Internal
 public final class OmissionIndex {
     private static final int MAX_INDEXED_OMISSIONS = 256;
+    private static final int MIN_WIDE_TARGET_COUNT = 256;
 
     private final DependencyGraph graph;
     private final Map<String, Set<PendingChange>> probedHeadsByTarget = new HashMap<>();
@@ -102,8 +103,7 @@ public final class OmissionIndex {
         return head.getBuilds().stream()
                 .filter(build -> build.getRecord().cancelReason() != CancelReason.INVALIDATED)
                 .anyMatch(build -> build.getKind() == BuildKind.PROBE
-                        ? !head.getSpec().getSharedTargets(dependency.getSpec()).stream()
-                                .allMatch(build.getRecord()::isContradictedOn)
+                        ? !build.listValidTargets(dependency).isEmpty()
                         : !build.includesDependency(dependency));
     }
 
@@ -118,6 +118,11 @@ public final class OmissionIndex {
                     .filter(head -> head.getRank() > change.getRank())
                     .forEach(result::add);
             result.stream().filter(head -> !hasProbeWith(head, change)).forEach(this::removeProbedHead);
+            return result;
+        }
+        if (change.getSpec().targets().size() > Math.max(MIN_WIDE_TARGET_COUNT, probedHeads.size())) {
+            // The lists of its targets would repeat each head.
+            probedHeads.stream().filter(head -> head.dependsOn(change)).forEach(result::add);
             return result;
         }
         Consumer<Set<PendingChange>> collector = heads -> heads.removeIf(head -> {

@@ -51,7 +51,7 @@ public final class HoldManager {
             @Nullable Fault fault,
             boolean isFullBuildTimeout) {}
 
-    /** The latest inputs under which no suspect was due. */
+    /** The latest inputs under which no suspect was due. A new rules version gets new managers. */
     private @Nullable SuspectInputs evaluatedInputs;
 
     HoldManager(

@@ -153,13 +153,15 @@ final class MoveBatch {
             }
         }
         Map<PendingChange, BitSet> indexesByHead = new HashMap<>();
-        indexesByQueue.forEach((queue, indexes) -> {
+        Map<List<Integer>, List<TargetQueue>> queuesByIndexes = new HashMap<>();
+        indexesByQueue.forEach((queue, indexes) -> queuesByIndexes
+                .computeIfAbsent(indexes, unused -> new ArrayList<>(1))
+                .add(queue));
+        queuesByIndexes.forEach((indexes, queues) -> {
             BitSet indexesAhead = new BitSet();
             int aheadCount = 0;
-            List<PendingChange> heads = queue.getChangesBehind(advancedChanges.get(indexes.get(0)));
-            state.graph.countSteps(heads.size());
-            for (PendingChange head : heads) {
-                if (head.hasHadBuild() && reorderedChanges.contains(head) && head.hasValidBuild()) {
+            for (PendingChange head : state.graph.listBuiltChangesBehind(queues, advancedChanges.get(indexes.get(0)))) {
+                if (reorderedChanges.contains(head) && head.hasValidBuild()) {
                     while (aheadCount < indexes.size()
                             && advancedChanges.get(indexes.get(aheadCount)).getRank() < head.getRank()) {
                         indexesAhead.set(indexes.get(aheadCount++));
