@@ -51,18 +51,42 @@ A product of 0.01 with four tolerated failures gained only 1%, which is how the 
 ## When workers break
 
 [`worker-quorum-broken-farm.patch`](worker-quorum-broken-farm.patch) makes simulated workers fail every build in minutes 100 to 160 of three hours of `peak`, and name its first target.
-These are seeds 1 to 5, with 18,011 changes.
+These are seeds 1 to 10, with 36,058 changes. Each cell has p99, and the number of false rejections.
 
-| Broken workers | Failure after | p99 before | p99 after | False rejections before | After |
-| --- | --- | --- | --- | --- | --- |
-| A tenth | The whole build | 94.6 | 74.1 | 2 | 1 |
-| A tenth | 5% of it | 150.5 | 87.6 | 0 | 0 |
-| A half | The whole build | 139.6 | 124.1 | 0 | 1 |
+| Broken workers | Before | With the quorum | And three failures in a surge |
+| --- | --- | --- | --- |
+| A tenth | 96.0, 4 | 67.8, 5 | 66.9, 2 |
+| A fifth, naming no target | 96.2, 5 | 81.2, 6 | 80.2, 2 |
+| A half | 134.2, 1 | 120.5, 4 | 122.4, 4 |
+
+With the quorum, two rejections of each row were double flakes before the breakage. An early variant took 87.6 against 150.5 when a tenth failed after 5% of a build, and neither had a false rejection (five seeds).
+
+Of the 15 rejections of the middle column, 11 rested on two failures, and so on the *old* rule, and each of the others had a failure on a sound worker. A failure on a broken worker was repeated by a flake,
+by a dependent's own failure, or on a worker that was repaired and then passed. None had three broken workers.
+So during a *surge*, when the failed samples exceed their long-term mean by 2.5 standard deviations, a later pass counts only with three failures of the change. That costs nothing on `peak` (-0.2%, standard error 0.3).
+It is off while the queue forms groups. The samples are then mostly suspects, and a variant with four failures and without that exception took 247 against 116 on 400 slots.
 
 `PartlyBrokenFarmTest` breaks a tenth and a half of 200 workers. `WorkerQuorumTest` has the rules.
+
+## What failed afterwards
+
+| Variant | Result |
+| --- | --- |
+| Fund the quorum for every suspect above a risk of 0.5, before it is certain | +2.8% at p99 (1.6), 15 seeds |
+| Fund one more build than the quorum needs | +2.5% (1.9) |
+| Tolerate three failures of a worker | -0.3% (1.4) |
+| Under overload, sample groups too, and fund a whole quorum in each attempt ([patch](worker-quorum-groups.patch)) | 135 against 117 on four hours of `peak` with 400 slots. Attempts took four or five builds |
+
+## What stands in the way
+
+On seeds 1 to 15, p99 is 54.5. Trusting every worker gave 53.7 on the first ten, so the rest of the way to 45 is the tail that [one large worker](where-the-time-goes.md) has too.
+Under overload, one slot per worker still costs about 15%: an attempt at a verdict funds two builds, and is often held again before a worker has passed.
 
 ## Cost
 
 - The evidence is statistical. The old rule was not absolute either: a broken worker and one flake satisfied it.
+- When half of the farm breaks, about one valid change in five such incidents is still failed.
+- The rate is over all targets. It does not show workers that fail one rare target and pass the others, which the old rule trusted too.
+- The failures of a quorum may start together, so these farms now share the [short outage of one target](bugs/short-outage-fails-valid-change.md) with larger workers.
 - `verify` has the new rule, but cannot check the rate. The `verify` of release 0.6 reports a verdict by quorum as a violation.
 - After a change of leader, the old rule applies until the workers have passed again.

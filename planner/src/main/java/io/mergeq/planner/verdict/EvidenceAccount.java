@@ -143,8 +143,7 @@ final class EvidenceAccount {
 
     private Optional<BuildFailure> findRepetition(Baseline baseline, List<Baseline> baselines) {
         BuildFailure first = baseline.failure();
-        Predicate<BuildFailure> isTrusted =
-                second -> trust.ranOnTrustedWorker(second, baseline) || trust.isInQuorum(second);
+        Predicate<BuildFailure> isTrusted = second -> trust.excludesWorkers(second, baseline);
         Optional<BuildFailure> later =
                 streamLaterFailures(baseline, baselines).filter(isTrusted).findFirst();
         if (later.isPresent() || !wasFarmWorking(first) || (!isForecast && hasLongerRunningRetry(first))) {

@@ -36,6 +36,9 @@ final class WorkerHistory {
 
     private static final double LONG_TERM_DECAY = 1 - 1.0 / 4_096;
 
+    /** A surge is a number of failed samples that exceeds the long-term mean by this many standard deviations. */
+    private static final double SURGE_DEVIATIONS = 2.5;
+
     /** With more changes that have failed, no result is sampled, because each would take a pass over them. */
     private static final int MAX_FAILING_CHANGES = 4_096;
 
@@ -76,6 +79,12 @@ final class WorkerHistory {
     private double longTermSampleCount;
     private double longTermDefectCount;
 
+    private double longTermFailureCount;
+    private long lastSurgeAtMs = Long.MIN_VALUE;
+
+    /** While the queue forms groups, the samples are mostly builds of suspects, so their failures are no surge. */
+    private long lastGroupFundedAtMs = Long.MIN_VALUE;
+
     WorkerHistory(QueueView queue, PassHistory passes) {
         this.queue = queue;
         this.passes = passes;
@@ -87,6 +96,7 @@ final class WorkerHistory {
             Build build = queue.getLedger().findChargedBuild(funded.build().id());
             if (build != null) {
                 runningBuilds.put(build.getId(), build);
+                lastGroupFundedAtMs = build.isGroup() ? queue.getTimeMs() : lastGroupFundedAtMs;
             }
         } else if (event instanceof QueueEvent.BuildFinished finished) {
             Build build = runningBuilds.remove(finished.build().id());
@@ -108,7 +118,7 @@ final class WorkerHistory {
         }
     }
 
-    /** Returns an upper bound on the probability that the worker of {@code failure}, a build of one change, would fail a valid one. */
+    /** Returns an upper bound, over all targets, on the probability that the worker of {@code failure} would fail a valid change. */
     double getFailureRate(BuildFailure failure) {
         return failuresByChange.getOrDefault(failure.build().getSpec().head(), List.of()).stream()
                 .filter(rated -> rated.build.equals(failure.getId()))
@@ -126,6 +136,11 @@ final class WorkerHistory {
         return Math.min(
                 1,
                 (Math.max(0, failedSampleCount - defectCount) + 2 * Math.sqrt(failedSampleCount) + 3) / samples.size());
+    }
+
+    /** Returns whether unusually many builds have failed on workers with one slot at some time since {@code failure} started. */
+    boolean hasSurgeSince(BuildFailure failure) {
+        return lastSurgeAtMs >= failure.getStartedAtMs();
     }
 
     /** Returns whether most builds run on workers that cannot pass another build meanwhile. */
@@ -202,6 +217,7 @@ final class WorkerHistory {
         countSample(sample, 1);
         longTermSampleCount = LONG_TERM_DECAY * longTermSampleCount + 1;
         longTermDefectCount *= LONG_TERM_DECAY;
+        longTermFailureCount = LONG_TERM_DECAY * longTermFailureCount + (sample.isFailure ? 1 : 0);
     }
 
     private void countSample(Sample sample, int count) {
@@ -218,6 +234,12 @@ final class WorkerHistory {
         while (!recentFailures.isEmpty()
                 && (recentFailures.size() > MAX_SAMPLES || recentFailures.getFirst().timeMs < minTimeMs)) {
             recentFailures.removeFirst();
+        }
+        double expectedCount = samples.size() * longTermFailureCount / Math.max(1, longTermSampleCount);
+        if (hasMostlySingleSlots()
+                && lastGroupFundedAtMs < minTimeMs - passes.getMeanDurationMs()
+                && failedSampleCount > expectedCount + SURGE_DEVIATIONS * Math.sqrt(expectedCount + 1)) {
+            lastSurgeAtMs = queue.getTimeMs();
         }
         double rate = estimateFailureRate();
         recentFailures.forEach(failure -> failure.rate = Math.max(failure.rate, rate));

@@ -21,6 +21,8 @@ final class WorkerTrust {
     /** A CI job without a pass may run on a broken machine. If it cannot run the check itself, a verdict takes this many failures. */
     private static final int FAILURES_WITHOUT_PASSING_JOB = 5;
 
+    private static final int FAILURES_IN_SURGE = 3;
+
     private final QueueView queue;
     private final SlotLedger ledger;
     private final WorkerHistory workers;
@@ -34,6 +36,17 @@ final class WorkerTrust {
         this.workers = workers;
         this.failures = failures;
         this.isForecast = isForecast;
+    }
+
+    /** Returns whether failing workers cannot explain both {@code repetition} and the failure of {@code baseline}. */
+    boolean excludesWorkers(BuildFailure repetition, Baseline baseline) {
+        return isProvenByPass(repetition, baseline) || isInQuorum(repetition);
+    }
+
+    /** While many workers fail, the first failure says little, and the trusted worker may have had a flake or been repaired since. */
+    private boolean isProvenByPass(BuildFailure repetition, Baseline baseline) {
+        return ranOnTrustedWorker(repetition, baseline)
+                && (failures.own.size() >= FAILURES_IN_SURGE || !workers.hasSurgeSince(baseline.failure()));
     }
 
     /** Returns whether the worker of {@code repetition} is known to pass what has failed in {@code baseline}. */
@@ -59,7 +72,7 @@ final class WorkerTrust {
      * Returns whether {@code repetition} is a member of a complete quorum. A change that has also passed on its targets has none,
      * because some of many builds run on broken workers.
      */
-    boolean isInQuorum(BuildFailure repetition) {
+    private boolean isInQuorum(BuildFailure repetition) {
         if (!failures.own.contains(repetition)) {
             return false;
         }
@@ -76,7 +89,7 @@ final class WorkerTrust {
 
     /** Returns {@code repetition} if it ran on a trusted worker, and otherwise its quorum. */
     List<BuildFailure> listSupportingFailures(BuildFailure repetition, Baseline baseline) {
-        return ranOnTrustedWorker(repetition, baseline)
+        return isProvenByPass(repetition, baseline)
                 ? List.of(repetition)
                 : Stream.concat(Stream.of(repetition), createQuorum(repetition).getMembers().stream())
                         .distinct()

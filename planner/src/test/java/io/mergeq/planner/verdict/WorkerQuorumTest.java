@@ -54,6 +54,22 @@ class WorkerQuorumTest {
         assertThat(isConfirmed()).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2,0,true", "2,100,false", "3,100,true"})
+    void laterPassOfAWorkerNeedsFurtherFailuresWhileManyBuildsFail(
+            int failureCount, int otherFailureCount, boolean expected) {
+        createFarm(RulesVersion.LATEST);
+        passOnAllWorkers();
+        SessionId session = runConcurrentFailures(failureCount, otherFailureCount)
+                .get(1)
+                .getSpec()
+                .session();
+
+        finishBuild(fundCheck(session, "other"), BuildResult.PASSED);
+
+        assertThat(isConfirmed()).isEqualTo(expected);
+    }
+
     @Test
     void workersThatHaveNeverPassedAreNoQuorum() {
         createFarm(RulesVersion.LATEST);

@@ -42,8 +42,8 @@ final class ConfirmationCheck {
     /** The funding index of the latest build that has passed on each worker. */
     private final Map<String, Long> lastPassIndexes = new HashMap<>();
 
-    /** When each worker first passed a build without jobs. */
-    private final Map<String, Double> firstPassTimesS = new HashMap<>();
+    /** By worker, the first passed build without jobs of its latest session that has one. It omits CI jobs. */
+    private final Map<String, LoggedBuild> firstPasses = new HashMap<>();
 
     private final Map<String, Run> chargedRuns = new HashMap<>();
     private LogEvent.@Nullable FailureConfirmed latestEvidence;
@@ -68,7 +68,10 @@ final class ConfirmationCheck {
         passStartTimesS.add(build.fundedAtS);
         if (build.jobs.isEmpty()) {
             lastPassIndexes.merge(build.worker, build.fundingIndex, Math::max);
-            firstPassTimesS.putIfAbsent(build.worker, state.nowS);
+            if (!new SessionId(build.session).isJobSession()) {
+                firstPasses.merge(
+                        build.worker, build, (first, later) -> first.session.equals(later.session) ? first : later);
+            }
         }
         if (build.kind == BuildKind.MAINLINE_CHECK) {
             passedChecks.put(build.id, build);
@@ -251,13 +254,16 @@ final class ConfirmationCheck {
             boolean isAlike = listNamedTargets(own).isEmpty()
                     ? listNamedTargets(failure).isEmpty()
                     : !Collections.disjoint(listNamedTargets(own), listNamedTargets(failure));
+            LoggedBuild firstPass = firstPasses.get(failure.worker);
             if (isAlike
                     && failure.jobs.isEmpty()
-                    && firstPassTimesS.getOrDefault(failure.worker, Double.POSITIVE_INFINITY) <= failure.finishedAtS) {
+                    && firstPass != null
+                    && firstPass.session.equals(failure.session)
+                    && firstPass.finishedAtS <= failure.finishedAtS) {
                 failuresByWorker.merge(failure.worker, failure, (left, right) -> left.head == own.head ? left : right);
             }
         }
-        return firstPassTimesS.size() >= MIN_QUORUM_FARM_SIZE
+        return firstPasses.size() >= MIN_QUORUM_FARM_SIZE
                 && failuresByWorker.size() >= MIN_QUORUM_WORKER_COUNT
                 && failuresByWorker.values().stream()
                                 .filter(failure -> failure.head == own.head)
