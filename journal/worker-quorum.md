@@ -79,7 +79,7 @@ It is off while the queue forms groups. The samples are then mostly suspects, an
 
 ## What stands in the way
 
-On seeds 1 to 15, p99 is 54.5. Trusting every worker gave 53.7 on the first ten, so the rest of the way to 45 is the tail that [one large worker](where-the-time-goes.md) has too.
+On the tuning seeds 1 to 15, p99 is 54.5, and on seeds 101 to 115 it is 55.6 (standard error 2%). `mixed` went from 63.8 to 60.1 on seeds 1 to 10. Trusting every worker gave 53.7 on the first ten, so the rest of the way to 45 is the tail that [one large worker](where-the-time-goes.md) has too.
 Under overload, one slot per worker still costs about 15%: an attempt at a verdict funds two builds, and is often held again before a worker has passed.
 
 ## Cost
