@@ -31,5 +31,5 @@ The last two were left out. The first cannot tell the mainline's discards from a
 
 ## What stands in the way
 
-The slowest changes were submitted about 15 minutes before the breakage, and had not yet passed on their final path. They cannot land before a build that starts after the repair has ended: 15 + 40 + 18 to 25 minutes,
-or 73 to 80. Changes on other targets wait for them. A p99 of 65 would need the first build of nearly every change to be its last.
+On seeds 101 to 115, p99 is 90.8 (standard error 2.5%), without a false rejection. The slowest changes of the two logs that were read were submitted about 15 minutes before the breakage, and had not yet passed on their final path. They cannot land before a build that starts after the repair has ended: 15 + 40 + 18 to 25 minutes,
+or 73 to 80. Changes on other targets wait for them. Untried: to stagger the builds on a broken target, so that one starts sooner after the repair. A p99 of 65 would need the first build of nearly every change to be its last.
