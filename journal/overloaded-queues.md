@@ -28,6 +28,24 @@ With both, 20 queues go from 207 to 142, and 5 queues from 146 to 133. On 500 sl
 Assuming at every load that the others leave nothing put a queue into groups on 500 slots (68 against 52, on one seed of five).
 `OverloadedClusterTest` shows both mechanisms.
 
+## Groups on few slots
+
+The parameters of groups were fitted to 400 slots, and an overloaded queue of a shared cluster has 10 to 50. `planner-tune --grouping` ran 1,700 steps on `peak` at 160 changes an hour
+and 20 slots. Eight values that moved far are now `ParameterAdjustments.adjustToSmallFarm`. These are 16 to 24 other seeds, with a standard error of 2 to 6%.
+
+| One queue | Before | Fitted values | And a probe for every risky change (chosen) |
+| --- | --- | --- | --- |
+| `peak`, 183 an hour on 20 slots | 253 | -7% | -14% |
+| The same on 34 slots | 146 | -10% | -3% |
+| `peak`, 91 an hour on 14 slots | 165 | -18% | -7% |
+| `flaky`, 120 an hour on 28 slots | 169 | -11% | -5% |
+| `mixed`, likewise | 105 | -12% | -3% |
+| The p50 of 240 an hour on 60 slots, with a new planner every 42 minutes | 76 | 89, and up to 122 | 75 |
+
+With the fitted values alone, an old change counts as verified without any probe. That pays while few changes are old, but not in a backlog or after a restart, as
+`OverloadPolicyTest.newPlannerContinuesFromTheStateOfTheQueue` showed. The same values cost 5% ± 3% on 400 slots, 7% ± 4% with test reports, and 4 to 7% ± 7% where failures name no target, so they do not apply there.
+Nor do they below 9 slots: the progress guard then acted in 4 of 1,000 workloads of `SmallFarmProgressTest`, against none.
+
 ## What did not work
 
 | Variant | p99 | Small queues | Why it is not in the product |
@@ -39,7 +57,6 @@ Assuming at every load that the others leave nothing put a queue into groups on 
 | Queues with groups pay a high common price, and wait half a build duration for members | 158 against 166 | 40 | Within the noise |
 | The same, and queues form groups from 35 to 45% of their share | 141 to 152 | 39 to 43 | The median rises from 25 to 32 to 47, in queues that use less than their share |
 | Groups without verification | 233 against 207 | 39 | It helps only below 100 changes an hour (118 to 79 on 14 slots) |
-| 1,700 steps of SPSA on the parameters of groups, for 160 changes an hour on 20 slots | 178 against 176 | 42 | It gains 13 to 23% on a single queue whose load is below 200%, and nothing above |
 
 ## What stands in the way of 125
 

@@ -121,7 +121,11 @@ final class ChangeModel {
         }
         nextAdjustmentAtMs = nowMs + toMs(ADJUSTMENT_PERIOD);
         parameters = ParameterAdjustments.adjustParameters(
-                baseParameters, durations.getWorkShare(), opaqueShare.getMean(), tests.getCompleteShare());
+                baseParameters,
+                durations.getWorkShare(),
+                opaqueShare.getMean(),
+                tests.getCompleteShare(),
+                load.getCapacity());
         parameters.conflictTestShare *=
                 Math.exp(parameters.refutationGain * (refutedShare.getMean() - USUAL_REFUTED_SHARE));
     }

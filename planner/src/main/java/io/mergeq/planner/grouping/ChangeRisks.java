@@ -25,6 +25,10 @@ final class ChangeRisks {
     private static final double MIN_RISK = 1e-5;
     private static final double MAX_RISK = 0.9999;
     private static final double MAX_VERIFIED_RISK = 0.08;
+
+    /** Age excuses untested conflicts, but no missing probe: in a backlog every change is old, and its defect would refute the groups behind it. */
+    private static final double MAX_VERIFIED_DEFECT_RISK = 0.026;
+
     private static final double MAX_CONFLICT_RISK = 0.5;
     private static final double URGENT_WEIGHT = 1e4;
     private static final double UNTRIED_FIX_WEIGHT = 1e2;
@@ -106,7 +110,7 @@ final class ChangeRisks {
     }
 
     static boolean isVerified(ChangeModel model, ModeledChange change) {
-        return getTestRisk(model, change) < change.verifiedRisk;
+        return getTestRisk(model, change) < change.verifiedRisk && change.defectRisk < MAX_VERIFIED_DEFECT_RISK;
     }
 
     /** Returns whether {@code change} is to fail, if it is at least {@code minRisk} likely to be unable to land. */

@@ -77,6 +77,7 @@ final class OverloadMonitor {
     private long firstArrivalAtMs = Long.MAX_VALUE;
     private double lowerBoundMs = 1;
     private double arrivalLoad;
+    private int latestCapacity = Integer.MAX_VALUE;
     private boolean isOverloaded;
     private boolean isLoadHigh;
     private boolean needsTrial;
@@ -155,6 +156,11 @@ final class OverloadMonitor {
         return trialDurations != null ? trialDurations : new GroupDurations(durationMs.getMean());
     }
 
+    /** Returns the number of slots at which the load was last judged. */
+    int getCapacity() {
+        return latestCapacity;
+    }
+
     double getArrivalLoad() {
         return arrivalLoad;
     }
@@ -200,6 +206,7 @@ final class OverloadMonitor {
             lowerBoundMs =
                     Math.max(lowerBoundMs, (double) (nowMs - build.getSpec().fundedAtMs()));
         }
+        latestCapacity = capacity;
         double scaleMs = knownDurationMs > 0 ? knownDurationMs : getTimeScaleMs();
         double windowMs = scaleMs * Math.max(MIN_WINDOW, MIN_WINDOW_SLOT_COUNT / capacity);
         // Before the first pass, the window is still growing.

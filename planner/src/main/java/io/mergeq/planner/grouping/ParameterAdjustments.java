@@ -5,6 +5,13 @@ final class ParameterAdjustments {
     /** Where each further member adds this share of its own duration to a build, the values for such builds have 63% of their effect. */
     private static final double WORK_SHARE_SCALE = 0.1;
 
+    // The values for a small farm apply in full up to the first number of slots, and not at all from the second.
+    private static final double SMALL_CAPACITY = 48;
+    private static final double LARGE_CAPACITY = 96;
+
+    /** With fewer slots, the weaker preference for old changes lets the oldest wait until the progress guard acts. */
+    private static final int MIN_FITTED_CAPACITY = 9;
+
     private ParameterAdjustments() {}
 
     /**
@@ -13,15 +20,36 @@ final class ParameterAdjustments {
      * @param workShare the share of a build that grows with the work of its targets
      * @param opaqueShare the share of the failed builds that name no target
      * @param reportShare the share of the failed builds that report all their targets
+     * @param capacity the number of slots that the queue can get
      */
     static GroupingParameters adjustParameters(
-            GroupingParameters base, double workShare, double opaqueShare, double reportShare) {
+            GroupingParameters base, double workShare, double opaqueShare, double reportShare, int capacity) {
         GroupingParameters values = base.clone();
+        double smallness = Math.max(0, Math.min(1, (LARGE_CAPACITY - capacity) / (LARGE_CAPACITY - SMALL_CAPACITY)));
+        if (capacity >= MIN_FITTED_CAPACITY) {
+            adjustToSmallFarm(
+                    values, base.adjustmentWeight * smallness * Math.max(0, 1 - 2 * opaqueShare - reportShare));
+        }
         adjustToOpaqueFailures(values, base.adjustmentWeight * opaqueShare);
         adjustToReports(values, base.adjustmentWeight * reportShare);
         adjustToWork(values, base.adjustmentWeight * -Math.expm1(-Math.pow(workShare / WORK_SHARE_SCALE, 2)));
         values.admissionLimit = Math.max(values.admissionLimit, base.admissionLimit);
         return values;
+    }
+
+    /**
+     * A further probe costs a large part of the slots, so old changes share larger ones, and are verified at a higher risk. See
+     * journal/overloaded-queues.md.
+     */
+    private static void adjustToSmallFarm(GroupingParameters values, double weight) {
+        values.ageExponent = blendValue(values.ageExponent, 0.7, weight);
+        values.ageScale = blendValue(values.ageScale, 0.67, weight);
+        values.verifiedAgeExponent = blendValue(values.verifiedAgeExponent, 2.1, weight);
+        values.probePriority = blendValue(values.probePriority, 2.1, weight);
+        values.probeAversion = blendValue(values.probeAversion, 2.7, weight);
+        values.probeHazard = blendValue(values.probeHazard, 0.26, weight);
+        values.pathThreshold = blendValue(values.pathThreshold, 0.6, weight);
+        values.hedgeFactor = blendValue(values.hedgeFactor, 2.7, weight);
     }
 
     /** Every change in a failed probe is a suspect, so probes include few others, and suspects are resolved late. */
