@@ -88,3 +88,9 @@ So two of six simulated runs miss the goal at the recorded budget. The p99 of `m
 ## Not modelled
 
 Slow pushes, direct pushes, lost workers, hints and removed queues. A change with a merge conflict leaves the queue when it did. Required jobs divide the budget by their mean number, which was not evaluated.
+
+## Durations of changes that landed only in groups
+
+Such a change took the duration of the latest change that had passed alone. In an overload, hundreds in a row shared that one value, so a `fixed_cost_share` of 0.85 was
+fitted as 0.64 to 0.92 over 20 seeds (200 changes an hour on 50 slots). They now take turns among the latest 32 measured durations, which gives 0.83 to 0.89.
+`InferredWorkloadTest.recoversTheCostOfGroups` had passed by chance, and failed after an unrelated change of the planner.

@@ -12,11 +12,15 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Infers how long each change's build takes, and how much of that a group shares. */
 final class DurationModel {
     /** With fewer passed groups and partial builds, the fixed share is unknown. */
     private static final int MIN_SHARE_SAMPLE_COUNT = 10;
+
+    /** The changes that never passed alone share the durations of this many earlier changes of their queue that did. */
+    private static final int MAX_BORROWED_COUNT = 32;
 
     private final RecordedHistory history;
     private final double[] durationsS;
@@ -37,12 +41,24 @@ final class DurationModel {
             });
         }
         for (int index = 0; index < changes.size(); index++) {
-            // A change that never passed alone takes the duration of the latest change of its queue that did.
             NavigableMap<Integer, Double> known =
                     measuredByQueueS.getOrDefault(changes.get(index).queue(), measuredS);
-            durationsS[index] = Objects.requireNonNullElse(known.floorEntry(index), known.firstEntry())
-                    .getValue();
+            durationsS[index] =
+                    known.containsKey(index) ? Objects.requireNonNull(known.get(index)) : borrowDurationS(known, index);
         }
+    }
+
+    /**
+     * Returns a duration for the change at {@code index}, which never passed alone. In an overload that applies to hundreds in a row, so they
+     * take turns among several measured ones: with a single one, they would all share its deviation, and no group would have a longest member.
+     */
+    private static double borrowDurationS(NavigableMap<Integer, Double> known, int index) {
+        List<Double> recentS = Stream.concat(
+                        known.headMap(index, false).descendingMap().values().stream(),
+                        known.tailMap(index, true).values().stream())
+                .limit(MAX_BORROWED_COUNT)
+                .toList();
+        return recentS.get(index % recentS.size());
     }
 
     private static OptionalDouble measureDurationS(RecordedChange change) {
