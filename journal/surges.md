@@ -20,7 +20,7 @@ The start is not the tail of a steady overload. On `peak` with 400 slots, groups
 Nobody knows how long a surge lasts, and groups are slower than single builds for a short one. So they start early only once the backlog alone makes
 single builds as slow as groups. All of this applies to farms with 64 slots or more; a smaller one already forms groups for a backlog.
 
-- **The trial starts with the load,** as soon as half a build duration has had a load above 72%. It takes three slots, and its result is kept.
+- **The trial starts with the load,** as soon as half a build duration has had a load above 100%, or 1.5 have had one above 72%. It takes three slots, and its result is kept.
 - **A surge** is a load above 120% in each third of 1.5 build durations, with more than 2.2 changes per slot. It starts groups if the trial has passed.
 - **A trial that has begun early decides at any load.** Only a queue that is overloaded from its start still skips it.
 - **No overload begins after its load has ended.** The latest third of the long window stays high for 20 minutes after that.
@@ -41,6 +41,7 @@ single builds as slow as groups. All of this applies to farms with 64 slots or m
 
 | Variant | Result |
 | --- | --- |
+| A trial from 72% in half a build duration | Chance started it at a steady 51% of 120 slots, and its probes kept being cancelled as their members landed |
 | A surge from a load of 100% | 2.5 times for 60 minutes: 101 against 91. Groups started just as the load ended |
 | A surge after one build duration, from 1.6 changes per slot | Surge: -3%. Four times for 40 minutes: +14%. The trial takes 25 minutes anyway |
 | Ending the overload, and setting the price, from the latest build duration | 0 to +7% |

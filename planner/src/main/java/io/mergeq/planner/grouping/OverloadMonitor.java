@@ -63,6 +63,9 @@ final class OverloadMonitor {
     private static final double MIN_SURGE_LOAD = 1.2;
     private static final double MIN_SURGE_CHANGES_PER_SLOT = 2.2;
 
+    /** Half a build duration has few arrivals, so an ordinary load exceeds a lower value by chance. */
+    private static final double MIN_BRIEF_TRIAL_LOAD = 1;
+
     private record Arrival(long timeMs, int slotCount) {}
 
     private final QueueView queue;
@@ -260,7 +263,7 @@ final class OverloadMonitor {
                 && trialDurations == null
                 && durationMs.getMean() > 0
                 && nowMs - firstArrivalAtMs > SURGE_WINDOW * scaleMs
-                && Math.max(surgeLoads[0], arrivalLoad) > parameters.overloadThreshold;
+                && (surgeLoads[0] > MIN_BRIEF_TRIAL_LOAD || arrivalLoad > parameters.overloadThreshold);
         isTrialUseful = needsTrial || maySurge;
         isTrialMandatory |= maySurge;
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Control;
 import io.mergeq.core.event.MainlineEvent;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.model.QueueName;
 import io.mergeq.core.model.QueueSettings;
 import io.mergeq.planner.PlannedCluster;
@@ -41,6 +42,16 @@ class SurgeTest {
         submitChanges(2, 7);
 
         assertThat(hasHeldChanges()).isFalse();
+    }
+
+    @Test
+    void fluctuationStartsNoTrial() {
+        submitChanges(0.9, 0.5);
+        submitChanges(0.3, 2);
+
+        assertThat(cluster.listEvents(QueueEvent.BuildFunded.class))
+                .filteredOn(funded -> funded.build().members().size() > 1)
+                .isEmpty();
     }
 
     @Test
