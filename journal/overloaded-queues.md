@@ -60,6 +60,8 @@ Nor do they below 9 slots: the progress guard then acted in 4 of 1,000 workloads
 
 ## What stands in the way of 125
 
+With all changes of this release, ten fresh seeds give 181, and 44 for the small queues. With workers of one slot, five tuning seeds gave 219 and 61.
+
 Shares by weight. The 92 small queues use 162 slots without any hedge. The next seven queues each want at least their share, so the largest gets 19 to 23 slots for 183 changes an hour.
 Its builds take 23 minutes, so that is 0.3 builds per change, which is the least that pass or fail results allow; the policy needs 0.5. The same queue by itself has:
 

@@ -35,7 +35,8 @@ single builds as slow as groups. All of this applies to farms with 64 slots or m
 | Surge, `fixed_cost_share` 0.55 | 244 | 192 | 188 | The third |
 | Surge, `fixed_cost_share` 0.8 | 187 | 197 | 188 | Within the noise; groups gain nothing there at any start |
 
-`SurgeTest` shows each rule. On a steady overload, groups start at the same second as before.
+`SurgeTest` shows each rule. On a steady overload, groups started at the same second as before in seven of eight runs, and three minutes earlier in the other.
+On five fresh seeds, with the other changes of this release, the surge went from 155 to 139.
 
 ## What did not work
 
