@@ -21,8 +21,15 @@ A slow step prints its stacks. It omits Raft, the history's store, git, HTTP and
 | 6 and 8: hundreds of changes with 10,000 targets | Confirmation | 3.0 and 3.5 s | `MoveBatch` | 2.2 and 2.4 s |
 | | | | Shared target queues, `ChangeBatches` | 1.1 s or less |
 | 41 and 4: 500 changes on 200 targets; many urgencies | The planner's observation of one entry | 2.3 and 3.5 s | A limit on the work of `QueueTracker` | 0.9 s or less |
+| 112: 240 changes with random halves of 20,000 targets, budget 8,000 | Cancellation of 20 | 15.2 s | Merging sorted lists of contradicted targets | 5.8 s |
+| | | | One such list for the builds of a head | 1.6 s |
+| | 16 urgencies | 4.6 s | `VisitedRanges` falls back on `ConflictSearch` | 1.6 s or less |
+| 14 | Landings ahead of wide probes | 2.2 to 2.4 s | `OmissionIndex` reads the probed heads instead of the targets | 0.8 s |
+| 103: wide changes among changes on `*` | A round that examines the waiting changes | 2.5 s | `PlanningWindow` counts targets as work | 1.4 s or less |
 
-The search gained operations between these rows, so a seed's figures compare only roughly. The machine was shared.
+The search gained operations between these rows, so a seed's figures compare only roughly. The machine was shared. An operation's timeout is in real time, so two runs of one seed can reach different states:
+seeds 14 and 103 each passed once and failed later. Seeds 4 to 6, 8, 9, 12, 14, 39, 41 and 65 to 116 passed in their latest run, but only 14, 103 and 112 ran on the final code. Each batch of new seeds with 10,000 targets found
+something, so more would probably find further steps of a few seconds. None filled the heap.
 
 ## Design
 
