@@ -25,10 +25,10 @@ A slow step prints its stacks. It omits Raft, the history's store, git, HTTP and
 | | | | One such list for the builds of a head | 1.6 s |
 | | 16 urgencies | 4.6 s | `VisitedRanges` falls back on `ConflictSearch` | 1.6 s or less |
 | 14 | Landings ahead of wide probes | 2.2 to 2.4 s | `OmissionIndex` reads the probed heads instead of the targets | 0.8 s |
-| 103: wide changes among changes on `*` | A round that examines the waiting changes | 2.5 s | `PlanningWindow` counts targets as work | 1.4 s or less |
+| 103: wide changes among changes on `*` | A round that examines the waiting changes | 2.5 s | Open. Counting the targets in `PlanningWindow` as work gave 1.4 s, but the tests of `verification` have not run with it | 2.5 s |
 
 The search gained operations between these rows, so a seed's figures compare only roughly. The machine was shared. An operation's timeout is in real time, so two runs of one seed can reach different states:
-seeds 14 and 103 each passed once and failed later. Seeds 4 to 6, 8, 9, 12, 14, 39, 41 and 65 to 116 passed in their latest run, but only 14, 103 and 112 ran on the final code. Each batch of new seeds with 10,000 targets found
+seeds 14 and 103 each passed once and failed later. Seeds 4 to 6, 8, 9, 12, 14, 39, 41 and 65 to 116 except 103 passed in their latest run, but only 14 and 112 ran on the final state machine. Each batch of new seeds with 10,000 targets found
 something, so more would probably find further steps of a few seconds. None filled the heap.
 
 ## Design
@@ -52,7 +52,7 @@ something, so more would probably find further steps of a few seconds. None fill
 
 With 45,000 changes on `*`, another queue waited up to 7 s for a build, although the planner used 3 s of CPU time in all. There were two causes:
 
-1. The command that held the whole backlog delayed it by 2.6 to 5.9 s, once, with three coordinators on four busy cores. `RoundLimits` divides that command.
+1. The command that held the whole backlog delayed it by 2.6 to 5.9 s, once, with three coordinators on four busy cores. `RoundLimits` divides that command; its gain on real processes was not measured by itself.
 2. Later waits of 7 s had no busy thread. All 32 slots ran builds of 10 s that had started together, and the other queue got the first free one. With `max_slots` of 28 on the backlog's queue they vanish.
    The policy of groups preempts nothing for another queue. That was left: each preemption would discard a needed build to save a wait that falls with the number of slots.
 

@@ -9,7 +9,7 @@ submission for 25 to 29 s.
 Time and memory were the product of both numbers, on every replica. Urgent stacks and requeued stacks took the same path.
 
 **Fix.** `MoveBatch` reads and updates a passed change once for all moves of a transition, and a request is divided among log entries by its number of targets: see
-[bounded work](../bounded-work.md). The same scenario now delays another queue by up to 1 s, and the state thread uses under 0.5 s.
+[bounded work](../bounded-work.md). The same scenario now delays another queue by up to 1 s, and the state thread uses under 0.5 s. With a second cluster on the same four cores, it was 4 s and 1 s.
 
 **Cost.** No format or result changes. A landing reads each head whose builds omit over 256 changes. The client waits up to 20 s longer for one coordinator's answer to `confirm --all`.
 
