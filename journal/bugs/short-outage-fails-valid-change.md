@@ -14,7 +14,9 @@ Both were measured on `mixed`, seeds 1 to 6, whose p99 was 55.3 minutes with 3 f
 | A failure that names targets needs a second one that was funded after the check ([patch](short-outage-fails-valid-change.patch)) | 60.0, +8.5% (2.2) | 5 |
 | The check must be funded before the later failure ends | 59.0, +6.8% (2.7) | 3 |
 
-The first rule removes the case above, and any other with a single outage. The second still fails a change for an outage that ends while both builds run. Neither is applied, because every defect pays for it.
+The first rule removes the case above, and any other single outage whose failures name their target. The second still fails a change for an outage that ends while both builds run.
+
+The first rule should be applied, but is not yet: with it, `OverloadPolicyTest.stopsFormingGroupsAfterABurst` fails, for a cause that was not found. `WorkerQuorumTest` and `FailureAssessorTest` also expect the shortcut.
 
 ## What has no fix
 
