@@ -8,17 +8,13 @@ The [README](../README.md#known-issues) describes these for users. Models found 
 | Name | Severity | What happens | Tried |
 | --- | --- | --- | --- |
 | `short-outage-fails-valid-change` | 1 | A target that breaks and recovers between two checks, or two short outages of one platform, fail a valid change. (failure-attribution.md (exact rules)) |  |
-| `job-repair-passes-on-broken-worker` | 1 | A worker on which only one job is broken lets a change that replaces that job land. (bugs/builds-known-k23-fix-of-jobs-cannot-land.md) |  |
-| `slowdown-fails-unbuilt-change` | 1 | A long slowdown fails a valid change if no such build has ever fit into the timeout. (waits-and-evidence.md#limits) |  |
-| `brief-full-disk-fails-valid-change` | 1 | A disk or quota that fills and empties between two samples, with no error text, counts as a failure. (bugs/builds-full-cache-fails-valid-changes.md) |  |
-| `cached-tests-pass-check` | 1 | With a build tool that mergeq does not know, a check of the mainline passes from cached results, and a valid change is blamed. (docs/operators/builds.md#caches) |  |
-| `lagging-mirror-lacks-tag-or-lfs` | 1 | Behind a lagging mirror a build lacks a newer tag, and a missing LFS object fails a valid change. (bugs/builds-stalled-mirror-fails-changes.md) |  |
-| `urgent-contained-loses-at-resume` | 1 | A contained branch that becomes urgent just before `resume` loses to its container. |  |
+| [`slowdown-fails-unbuilt-change`](bugs/slowdown-fails-unbuilt-change.md) | 1 | A long slowdown fails a valid change if no such build has ever fit into the timeout. (waits-and-evidence.md#limits) | A hold of 24 hours delayed the verdict on an oversized build |
+| [`brief-full-disk-fails-valid-change`](bugs/brief-full-disk-fails-valid-change.md) | 1 | A brief lack of inodes or quota, with no error text, counts as a failure | Narrowed |
+| [`cached-tests-pass-check`](bugs/cached-tests-pass-check.md) | 1 | A check passes from an unknown build tool's remote cache, or from its local one without a sandbox, and a valid change is blamed | Narrowed |
 | `stack-child-lands-alone-in-upgrade` | 1 | During the upgrade to 0.6, one force-push can make a stack child land without its parent. (feature-interactions.md) |  |
-| `groups-order-lost-after-restart` | 1 | A restarted planner keeps no order if recent arrivals are many, and a change outside the model (1,000 on one target) can be overtaken on its other targets. (groups-order.md#limits) |  |
+| [`groups-order-lost-after-restart`](bugs/groups-order-lost-after-restart.md) | 1 | A planner that restarts under sustained arrivals keeps no order, and a change outside the model (1,000 on one target) can be overtaken on its other targets | Narrowed |
 | `backlog-stalls-under-restarts` | 2 | A backlog in groups needs about four rounds between restarts of the planner to progress. (groups-order.md#limits) |  |
 | `hook-search-restarts` | 2 | Finding the change that a hook refuses takes about nine pushes and restarts at each failover; the audit's `five-coordinators` took 195 s against 180. (audit.md#audit-of-release-06) |  |
-| [`one-check-declares-a-breakage`](bugs/one-check-declares-a-breakage.md) | 2 | One failed check on a failing worker, or flakes, mark the mainline broken and hold changes. (bugs/one-check-declares-a-breakage.md; flaky-or-broken.md) | Requiring no common suspect did not remove it |
 | `low-priority-burst-delays-verdict` | 2 | In a burst of low priority, a failing normal change waits hours for its verdict. (low-priority.md#a-cost) |  |
 | `k23-unstaffed-job-repair` | 2 | If no worker has a job's labels, the repair of that job cannot land. (bugs/builds-known-k23-fix-of-jobs-cannot-land.md) |  |
 
@@ -26,58 +22,48 @@ The [README](../README.md#known-issues) describes these for users. Models found 
 
 | Name | Severity | What happens | Tried |
 | --- | --- | --- | --- |
-| [`uploaded-reports-unmasked`](bugs/uploaded-reports-unmasked.md) | 1 | A secret outside the environment of `mergeq ci upload`, or in a test's name in a raw upload, reaches the queue's readers | Narrowed |
-| [`results-quarantine-covers-other-module`](bugs/results-quarantine-covers-other-module.md) | 1 | A quarantine without targets excuses a test of the same name in another target | Narrowed |
-| [`results-reuse-skips-later-step`](bugs/results-reuse-skips-later-step.md) | 1 | A team's own script that reports `passed` before its last step lets a rebuild skip that step | Narrowed |
-| [`shell-rare-idioms-fail`](bugs/shell-rare-idioms-fail.md) | 2 | `$(xargs -I@ grep ...)` without a match fails every build | Narrowed |
+| [`uploaded-reports-unmasked`](bugs/uploaded-reports-unmasked.md) | 1 | A secret outside the environment of `mergeq ci upload`, or in a test's name in a raw upload, reaches the queue's readers | Narrowed; the rest has no fix |
+| [`results-quarantine-covers-other-module`](bugs/results-quarantine-covers-other-module.md) | 1 | A quarantine without targets excuses a test of the same name in another target | Narrowed; the rest has no fix |
 
 ## The team's CI and code hosts
 
 | Name | Severity | What happens | Tried |
 | --- | --- | --- | --- |
-| `restored-host-exceeds-ci-budget` | 1 | If a restore of the git server loses a push whose reply no leader recorded, its runs lose their slots and the CI exceeds the budget. (bugs/restored-code-host.md#limit) | [Argued against](team-ci-verdicts.md#proposed-fixes-that-were-not-built), not tried |
-| [`ci-options-break-budget`](bugs/ci-options-break-budget.md) | 1 | A wrong `--ci-fail-fast` or `--ci-timeout` exceeds the budget until a released run shows it, again under each leader. A CI that ignores `[skip ci]` builds every fence | Narrowed |
-| [`ci-lost-runners-count-as-failures`](bugs/ci-lost-runners-count-as-failures.md) | 1 | The loss of one CI runner counts as a failure, so one further flake fails a valid change. (bugs/ci-lost-runners-count-as-failures.md) | [Argued against](team-ci-verdicts.md#proposed-fixes-that-were-not-built), not tried |
+| `restored-host-exceeds-ci-budget` | 1 | If a restore of the git server loses a push whose reply no leader recorded, and its backup follows the queue's previous push, the CI exceeds the budget (bugs/restored-code-host.md) | Narrowed |
+| [`ci-options-break-budget`](bugs/ci-options-break-budget.md) | 1 | A wrong `--ci-fail-fast` or `--ci-timeout` exceeds the budget until a released run shows it. A CI that ignores `[skip ci]` builds every fence | Narrowed |
+| [`ci-lost-runners-count-as-failures`](bugs/ci-lost-runners-count-as-failures.md) | 1 | On a CI that reports a lost runner exactly like a failed test, such as Gitea Actions, one further flake fails a valid change | Narrowed |
 | `empty-approval-without-webhook` | 1 | An approval of an empty diff counts if the host loses two records of pushes and the review's webhook. (bugs/pulls-k5-empty-approval-lands.md) | [Argued against](team-ci-verdicts.md#proposed-fixes-that-were-not-built), not tried |
-| `private-app-status-unpinned` | 1 | On GitHub, a private App's commit status may satisfy a check pinned to another App (by reading; never run on GitHub). (leads-code-hosts.md) | [Argued against](team-ci-verdicts.md#proposed-fixes-that-were-not-built), not tried |
 | `gitea-writer-pushes-fence-and-runs` | 1 | On Gitea, a writer can move a run's branch or the fence, and so stop the queue or start an uncharged run | Narrowed |
-| `release-branch-unprotected` | 1 | A new branch that matches a pattern gets a queue but no protection until `connect` runs again, and any writer can overwrite its fence. (pull-request-routing.md) | [Argued against](team-ci-verdicts.md#proposed-fixes-that-were-not-built), not tried |
+| [`release-branch-unprotected`](bugs/release-branch-unprotected.md) | 1 | A new branch that matches a pattern has only the team's rules until `connect` runs again | Narrowed |
 | [`unconnected-queue-takes-branches`](bugs/unconnected-queue-takes-branches.md) | 1 | A further repository's queue that is added without `--code-host` lands branches without review until a coordinator has its file | Narrowed |
-| [`ci-merged-base-deleted-lands-on-main`](bugs/ci-merged-base-deleted-lands-on-main.md) | 1 | By reading: without required approvals, a pull request on a feature branch that gained commits after its landing, and is then deleted, lands those commits | Narrowed |
-| [`extern-late-job-of-same-name`](bugs/extern-late-job-of-same-name.md) | 1 | A workflow that the host creates only after all others of its push have ended is missed | Narrowed |
-| [`extern-early-failure-status-frees-slot`](bugs/extern-early-failure-status-frees-slot.md) | 1 | Without `--ci-cancel-request`, a CI other than TeamCity that posts `failure` before a build's end can exceed the budget | Narrowed |
+| [`extern-late-job-of-same-name`](bugs/extern-late-job-of-same-name.md) | 1 | A workflow that the host creates only after all others of its push have ended is missed, if the previous run under this leader lacked it too | Narrowed |
+| [`extern-early-failure-status-frees-slot`](bugs/extern-early-failure-status-frees-slot.md) | 1 | Without `--ci-cancel-request`, a CI that posts `failure` before a build's end can exceed the budget until it has done so once | Narrowed |
 | `ci-staged-pipeline-keeps-slot` | 2 | With default options, each failed run of a staged pipeline keeps its slot, so a few defective changes stop the queue. (team-ci-stages.md) | [Argued against](team-ci-verdicts.md#proposed-fixes-that-were-not-built), not tried |
 | `ci-silent-check-blocks-removal` | 2 | A check that never reports blocks the change that removes it, and the remedy is a direct push. (bugs/review-groups-and-team-ci.md) |  |
 | [`connect-locks-a-copy`](bugs/connect-locks-a-copy.md) | 2 | On GitHub, `connect` can protect a copy of the repository that has the same tips | Narrowed |
-| [`ci-lost-push-stalls-verdicts`](bugs/ci-lost-push-stalls-verdicts.md) | 2 | A push that the CI loses in a crash keeps its slot, and verdicts wait for `mergeq ci release`. It makes `TeamCiIT` fail now and then |  |
-| [`ci-early-verdict-refuses-uploads`](bugs/ci-early-verdict-refuses-uploads.md) | 2 | New in 0.7: reports that are uploaded after a required check has failed are stored, but neither named by `explain` nor ranked | Narrowed |
 | [`ops-restore-fails-landed-pull-request`](bugs/ops-restore-fails-landed-pull-request.md) | 2 | If a restore loses the landing of a parent, its stacked pull request needs a new approval | Narrowed |
 | `review-comments-hide-event` | 3 | On a Gitea that pages by default, 50 pending review comments can hide an event, such as a dependency. (bugs/pulls-paged-timeline.md) |  |
 | [`pulls-waiting-status-outlives-label`](bugs/pulls-waiting-status-outlives-label.md) | 3 | A pull request unlabelled while nobody leads keeps "Not queued yet". (bugs/pulls-waiting-status-outlives-label.md) |  |
 | [`shared-head-shares-status`](bugs/shared-head-shares-status.md) | 3 | Two queued pull requests with one head commit overwrite each other's status | Narrowed |
-| [`ci-quarantine-failures-never-counted`](bugs/ci-quarantine-failures-never-counted.md) | 3 | On the team's CI, a quarantined test that always fails shows 0 consecutive failures |  |
-| [`pulls-method-switch-keeps-merge-message`](bugs/pulls-method-switch-keeps-merge-message.md) | 3 | After a change of the merge method, pending pull requests land with the other method's message |  |
 
 ## Git, restores and recovery
 
 | Name | Severity | What happens | Tried |
 | --- | --- | --- | --- |
 | [`revert-of-direct-push-unchecked`](bugs/revert-of-direct-push-unchecked.md) | 1 | A branch built on a reverted direct push lands without that content, unless it is the pusher's own, is submitted after the revert, and the revert names the commit | Narrowed |
-| `partial-revert-counts-as-edit` | 1 | After a revert of some lines of an inserted block, or of words of an edited line, a dependent branch lands without them. (lost-edits.md#limits) |  |
-| `edit-applies-twice` | 1 | One edit in two commits (a child of an amended parent, or a re-applied revert in other files) can land twice. (landed-content.md#undecidable) |  |
-| `paused-leader-lands-abandoned-push` | 1 | A paused leader lands a push that the cluster had abandoned, if the git server moves back to exactly the fence that it expects. (remote-rollback.md#limits) |  |
-| [`git-scanner-outage-fails-valid-change`](bugs/git-scanner-outage-fails-valid-change.md) | 1 | A hook whose scanner is down, but that accepts unscanned files, fails a valid change. (bugs/git-scanner-outage-fails-valid-change.md) |  |
-| `restored-container-false-conflict` | 1 | If a restored queue finds a contained change already on the mainline, its container fails as `merge_conflict`. (bugs/verdict-contained-fix-never-lands.md) |  |
-| `ops-K20-old-or-empty-majority` | 1 | A majority of old disks, or of empty ones beside read-only configuration, silently loses acknowledged requests if there is no repository or only the last minute is lost. (bugs/ops-K20-empty-majority.md) |  |
-| `old-disks-further-fence-unread` | 1 | After a start from old disks, a further queue's fence is read only once it has work, and a cluster that cannot reach the remote serves requests meanwhile. (open-bugs.md; storage-recovery.md) |  |
-| `restore-leaves-further-fence` | 1 | `restore` continues if it cannot take a further queue's fence. The old cluster lands there if it runs 0.6, or cannot read its own repository's fence within 2 s | Narrowed |
-| `restore-confirms-cancelled-pull-request` | 1 | A pull request cancelled just before the cluster was lost confirms itself after the restore and lands; so can one whose removed landing was pruned. (bugs/k19-restore-forgets-cancellations.md; bugs/git-landing-removed-before-restore.md) |  |
-| `test-restore-acts-on-production` | 1 | A test restore takes the repository from the running cluster, launches CI jobs and sends notifications unless the operator edits five things; a replaced cluster writes for 10 s more. (bugs/ops-test-restore-writes-pull-requests.md) |  |
+| [`partial-revert-counts-as-edit`](bugs/partial-revert-counts-as-edit.md) | 1 | After a commit that reverts some lines or words and makes another edit of the same file, a dependent branch lands without them | Narrowed |
+| [`edit-applies-twice`](bugs/edit-applies-twice.md) | 1 | A copy of a landed commit with another author time or subject, or without a common hunk, can land its edits again | Narrowed |
+| [`paused-leader-lands-abandoned-push`](bugs/paused-leader-lands-abandoned-push.md) | 1 | A paused leader can land an abandoned push just after the git server has moved back. Landing then stops for an administrator | Narrowed, with a proof for the rest |
+| [`git-scanner-outage-fails-valid-change`](bugs/git-scanner-outage-fails-valid-change.md) | 1 | A hook whose scanner is down fails a valid change if the mainline's last 200 commits have no file of that type, or after an hour | Narrowed |
+| `ops-K20-old-or-empty-majority` | 1 | A majority of old or empty disks loses requests unnoticed if every worker has restarted too, or there is none, and the fence shows nothing (bugs/ops-K20-empty-majority.md) | Narrowed |
+| [`old-disks-further-fence-unread`](bugs/old-disks-further-fence-unread.md) | 1 | After a start from old disks, a cluster that cannot reach its own repository serves requests until a worker shows the loss | Narrowed |
+| [`restore-leaves-further-fence`](bugs/restore-leaves-further-fence.md) | 1 | A replaced cluster lands in a repository that the backup lacks, if it runs 0.6 or cannot read its own repository's fence within 2 s | Narrowed |
+| [`restore-confirms-cancelled-pull-request`](bugs/restore-confirms-cancelled-pull-request.md) | 1 | A restore queues a pull request again whose cancellation was reported as incomplete, or whose landing was removed and pruned | Narrowed |
+| [`test-restore-acts-on-production`](bugs/test-restore-acts-on-production.md) | 1 | A restore into a new directory with the real URL takes over from a running cluster, which writes to the code host for 10 s more | Narrowed |
 | `restore-waits-for-every-ci-queue` | 2 | After a restore, no queue builds until every queue with a CI has reached its git server. (team-ci-driver.md) |  |
 | `replica-without-fence` | 2 | If a replica has no fence and the leader lacks the tip, landing stops with "another repository" and names no lost change; a rollback just after a direct push counts as a force-push. (remote-rollback.md) |  |
-| `lost-edit-false-refusals` | 2 | About 5% of ordinary child branches are refused, and so is any patch of one file over 32 MiB. (lost-edits.md) |  |
+| `lost-edit-false-refusals` | 2 | About 8% of ordinary child branches are refused, and so is any patch of one file over 32 MiB (lost-edits.md) |  |
 | `backport-and-rollback-gaps` | 3 | Only `submit` in a clone warns of a backport without `--queue`, and `rollback --push` cannot recreate a branch. |  |
-| [`landing-partial-reland-cannot-be-reverted`](bugs/landing-partial-reland-cannot-be-reverted.md) | 3 | New in 0.7: after an amended revert of a revert, `mergeq revert` says "already reverted" |  |
 
 ## Queues, controls and access
 
@@ -93,16 +79,10 @@ The [README](../README.md#known-issues) describes these for users. Models found 
 
 | Name | Severity | What happens | Tried |
 | --- | --- | --- | --- |
-| `builds-outlive-their-slot` | 1 | A Docker container, or a build on a suspended or cloned machine, keeps running after its slot is released. (manual-limits.md rows 15 and 16) |  |
-| [`limits-change-list-blocks-all-reads`](bugs/limits-change-list-blocks-all-reads.md) | 2 | `cancel --author` fails on a backlog with shared targets, because listing is quadratic |  |
-| [`limits-confirm-stalls-cluster`](bugs/limits-confirm-stalls-cluster.md) | 2 | `confirm` after a restore stalls all queues and fails |  |
-| `state-thread-scans-backlog` | 2 | By reading: each start of a check parses every pending payload (`AddedDependencies`), each lander step scans all pending changes and queues (`LandingState`), and each command scans all suspects (`HoldManager`). `FundBuild` costs targets times dependencies, and once delayed a submission by 10 s. |  |
-| `full-heap-never-exits` | 2 | A coordinator with a full heap collects garbage without exiting, so no supervisor restarts it. A snapshot's installation holds the old and the new state at once. |  |
-| `statistics-time-out` | 2 | `statistics --since` took 2.7 to 5.2 s on 160,000 changes, and its client waits 3.2 s. A week at the brief's peak has 200,000. |  |
-| `faulty-repository-slows-others` | 2 | One faulty repository raised the p99 of other queues by 63%, in a run on four cores that was not repeated. (many-queues.md) |  |
-| `early-queue-full` | 2 | One below the limit, a submission can get `queue_full`; the audit's `limits` fails for it. (audit.md#audit-of-release-06) |  |
-| `build-exhausts-worker` | 2 | A build can use up its worker's memory and disk, and one that fills a shared disk waits instead of failing. (sandbox.md; bugs/builds-full-cache-fails-valid-changes.md) |  |
-| `code-cache-fills` | 2 | A coordinator under `-XX:TieredStopAtLevel=1`, which `mergeq demo` passes, once exited with a full code cache. |  |
+| [`builds-outlive-their-slot`](bugs/builds-outlive-their-slot.md) | 1 | A Docker container, or a build on a cloned machine or in a pause that the guest cannot see, keeps running after its slot is released | Narrowed |
+| [`full-heap-never-exits`](bugs/full-heap-never-exits.md) | 2 | A follower that installs a snapshot holds the old and the new state, and exits if they do not fit | Narrowed |
+| [`faulty-repository-slows-others`](bugs/faulty-repository-slows-others.md) | 2 | One faulty repository raised the p99 of other queues by 63%, in a run on four cores that was not repeated. (many-queues.md) | Repeated on saturated cores, without a conclusion |
+| [`build-exhausts-worker`](bugs/build-exhausts-worker.md) | 2 | A build that exhausts its worker's memory can get another build killed, and one that fills a shared disk waits instead of failing | Narrowed |
 
 ## Wrong displays
 
@@ -144,6 +124,8 @@ The [README](../README.md#known-issues) describes these for users. Models found 
 
 ## Leads
 
+- A backlog that was accepted before an overload enters the queue unverified and in order. When slow first builds made groups start behind 1,300 such changes, almost nothing landed for 100 minutes.
+- By reading: a kill between the scheduling of a change and the end of that poll makes Buildbot build the branch twice, which `TeamCiIT` would report.
 - The progress guard acted in 2 of 800 random workloads, with 16 slots and a chain of defects on one target. The policy's mistake was not found.
 - One valid change failed once in a simulated load of 296 changes in which intermittent defects land. It did not repeat, and was not examined.
 - With two workers, one of them behind a stalled mirror, the confirming build keeps going to the stalled one, and a verdict on builds of 1 s took 387 s.
@@ -160,7 +142,7 @@ The [README](../README.md#known-issues) describes these for users. Models found 
 
 ## Tests that are expected to fail
 
-`known-bugs/run` runs one script for each of `access-submodule-fence-check-stops-landing`, `builds-repair-of-unstaffed-job`, `ci-early-verdict-refuses-uploads`, `ci-quarantine-failures-never-counted`, `k28-false-rejections`, `k38-starved-cluster`, `landing-partial-reland-cannot-be-reverted`, `limits-change-list-blocks-all-reads`, `limits-confirm-stalls-cluster`, `ops-restore-fails-landed-pull-request`, `pulls-method-switch-keeps-merge-message`.
+`known-bugs/run` runs one script for each of `access-submodule-fence-check-stops-landing`, `builds-repair-of-unstaffed-job`, `k28-false-rejections`, `k38-starved-cluster`, `ops-restore-fails-landed-pull-request`.
 The accounts of older bugs name their tests. Most other bugs above have no such test.
 
 | Issue | Test | Account |
@@ -169,7 +151,5 @@ The accounts of older bugs name their tests. Most other bugs above have no such 
 | A single lost runner counts as a flake | CiSimulationTest.lossOfOneChangesRunnersAndOneFlakeFailNoChange | [Account](bugs/ci-lost-runners-count-as-failures.md) |
 | A restore loses an unacknowledged push | CiSimulationTest.runsOfAnUnacknowledgedPushKeepTheirSlotsAfterARestoreOfTheGitServer | [Account](bugs/restored-code-host.md) |
 | The later change wins after two flakes, or under overload | BacklogConflictTest.earlierChangeWinsAfterTwoFlakesOrUnderOverload | [Account](groups-order.md) |
-| A lagging mirror lacks a newer tag | CheckoutContentTest.buildBehindALaggingMirrorHasATagThatIsNewerThanItsCommits | [Account](bugs/builds-stalled-mirror-fails-changes.md) |
 | A paused leader lands an abandoned push | RemoteRollbackTest.pausedLeaderDoesNotLandAnAbandonedIntentAfterARollback | [Account](remote-rollback.md) |
 | A stack child lands alone during the upgrade | InteractionTest.stackChildFailsWithItsParentUnderRulesVersion4 | [Account](feature-interactions.md) |
-| One check declares a breakage | FlakyMainlineTest.failingWorkerAndOneDefectDoNotBreakTheMainline | [Account](bugs/one-check-declares-a-breakage.md) |
