@@ -13,7 +13,9 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 - [A planner of bounded cost](bounded-planner.md)
 - [Causes per test](causes-per-test.md)
 - [Exact posteriors, and a prerequisite per pair](exact-inference.md)
+- [Failures that no change has caused](external-failures.md)
 - [Whose fault is a failed build?](failure-attribution.md)
+- [One broken target was declared an outage](false-outage.md)
 - [A flaky test marked the mainline broken](flaky-or-broken.md)
 - [Flaky tests: ranking, quarantine and verdicts](flaky-tests.md)
 - [Holding suspects](held-suspects.md)
@@ -33,10 +35,12 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 - [Reviewing the verdict rules](verdict-rules.md)
 - [Verdicts on the leader](verdicts-on-the-leader.md)
 - [Exits from waits, and what a result proves](waits-and-evidence.md)
+- [Verdicts on workers with one slot](worker-quorum.md)
 
 ## Groups and queues
 
 - [One allocator for all queues](cluster-allocator.md)
+- [Groups in a flaky repository](flaky-groups.md)
 - [Force-pushes across branches](force-pushes-across-branches.md)
 - [More capacity from groups](groups-capacity.md)
 - [Landing a group](groups-landing.md)
@@ -46,8 +50,10 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 - [Low priority](low-priority.md)
 - [Many queues on one coordinator](many-queues.md)
 - [A coordinator without a further repository's file](missing-repository-file.md)
+- [Many queues on too few slots](overloaded-queues.md)
 - [Listing one queue's history](queue-history-index.md)
 - [A queue's identity, and the scopes of controls](queue-identity.md)
+- [When groups start](surges.md)
 - [Who sees a queue](queue-permissions.md)
 - [What limits the latency of several queues](queues-latency-limits.md)
 - [Verdicts when many queues share many workers](trust-across-queues.md)
@@ -150,10 +156,14 @@ It describes the code of its day; the [manual](../docs/README.md) describes toda
 ## Measurements
 
 - [The baseline commit](baseline.md)
+- [A profile of the acknowledgement's tail](acknowledgement-profile.md)
+- [Bounding the work of one entry, round and read](bounded-work.md)
 - [Cluster latency and saturation](cluster-speed.md)
 - [The latency tail against release 0.2](cluster-tail.md)
+- [One hour of 12,000 changes](one-hour-of-load.md)
 - [Shedding submissions, and the state thread's cost](overload.md)
 - [Past measurements](past-measurements.md)
+- [Real git changes on 800 workers](real-git-farm.md)
 - [Release 0.6 against release 0.5 and the baseline](release-0.6-comparison.md)
 - [Every change of releases 0.2 to 0.5](release-details.md)
 - [Draining a queue on 1,000 workers](thousand-workers.md)

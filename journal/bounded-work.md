@@ -61,3 +61,7 @@ With 45,000 changes on `*`, another queue waited up to 7 s for a build, although
 - Two families of wide changes whose targets do not share queues still cost targets times changes for one search, up to about 5 million steps.
 - A stack is one transition, whatever its size. So is the hold of a whole queue after a restore, and the hold of low-priority arrivals is one command.
 - The landing of many changes ahead of thousands of builds reads each of those builds for each change.
+
+## An open step
+
+In seed 103 of the search, one planning round over thousands of waiting wide changes takes 2.5 s. [`planning-window-steps.patch`](planning-window-steps.patch) counts their targets as work. The planner's and the simulator's tests pass with it, and the others have not run.

@@ -7,7 +7,7 @@ The [README](../README.md#known-issues) describes these for users. Models found 
 
 | Name | Severity | What happens | Tried |
 | --- | --- | --- | --- |
-| `short-outage-fails-valid-change` | 1 | A target that breaks and recovers between two checks, or two short outages of one platform, fail a valid change. (failure-attribution.md (exact rules)) |  |
+| [`short-outage-fails-valid-change`](bugs/short-outage-fails-valid-change.md) | 1 | A target that breaks and recovers between two checks, or two short outages of one platform, fail a valid change. | A patch fixes single outages, costs 7 to 10% of p99, and fails one test |
 | [`slowdown-fails-unbuilt-change`](bugs/slowdown-fails-unbuilt-change.md) | 1 | A long slowdown fails a valid change if no such build has ever fit into the timeout. (waits-and-evidence.md#limits) | A hold of 24 hours delayed the verdict on an oversized build |
 | [`brief-full-disk-fails-valid-change`](bugs/brief-full-disk-fails-valid-change.md) | 1 | A brief lack of inodes or quota, with no error text, counts as a failure | Narrowed |
 | [`cached-tests-pass-check`](bugs/cached-tests-pass-check.md) | 1 | A check passes from an unknown build tool's remote cache, or from its local one without a sandbox, and a valid change is blamed | Narrowed |
@@ -61,7 +61,7 @@ The [README](../README.md#known-issues) describes these for users. Models found 
 | [`restore-confirms-cancelled-pull-request`](bugs/restore-confirms-cancelled-pull-request.md) | 1 | A restore queues a pull request again whose cancellation was reported as incomplete, or whose landing was removed and pruned | Narrowed |
 | [`test-restore-acts-on-production`](bugs/test-restore-acts-on-production.md) | 1 | A restore into a new directory with the real URL takes over from a running cluster, which writes to the code host for 10 s more | Narrowed |
 | `restore-waits-for-every-ci-queue` | 2 | After a restore, no queue builds until every queue with a CI has reached its git server. (team-ci-driver.md) |  |
-| `replica-without-fence` | 2 | If a replica has no fence and the leader lacks the tip, landing stops with "another repository" and names no lost change; a rollback just after a direct push counts as a force-push. (remote-rollback.md) |  |
+| [`replica-without-fence`](bugs/replica-without-fence.md) | 2 | A rollback that loses only a direct push, before the fence has followed it, counts as a force-push | Narrowed |
 | `lost-edit-false-refusals` | 2 | About 8% of ordinary child branches are refused, and so is any patch of one file over 32 MiB (lost-edits.md) |  |
 | `backport-and-rollback-gaps` | 3 | Only `submit` in a clone warns of a backport without `--queue`, and `rollback --push` cannot recreate a branch. |  |
 
@@ -124,6 +124,9 @@ The [README](../README.md#known-issues) describes these for users. Models found 
 
 ## Leads
 
+- With half of 800 one-slot workers broken for an hour, two valid changes failed in ten simulated incidents ([quorum](worker-quorum.md)).
+- A worker's token can stop the cluster with a false report of lost requests.
+- A new leader with an open intent once read a commit that it had not fetched, and checked its mirror needlessly.
 - A backlog that was accepted before an overload enters the queue unverified and in order. When slow first builds made groups start behind 1,300 such changes, almost nothing landed for 100 minutes.
 - By reading: a kill between the scheduling of a change and the end of that poll makes Buildbot build the branch twice, which `TeamCiIT` would report.
 - The progress guard acted in 2 of 800 random workloads, with 16 slots and a chain of defects on one target. The policy's mistake was not found.
@@ -152,4 +155,5 @@ The accounts of older bugs name their tests. Most other bugs above have no such 
 | A restore loses an unacknowledged push | CiSimulationTest.runsOfAnUnacknowledgedPushKeepTheirSlotsAfterARestoreOfTheGitServer | [Account](bugs/restored-code-host.md) |
 | The later change wins after two flakes, or under overload | BacklogConflictTest.earlierChangeWinsAfterTwoFlakesOrUnderOverload | [Account](groups-order.md) |
 | A paused leader lands an abandoned push | RemoteRollbackTest.pausedLeaderDoesNotLandAnAbandonedIntentAfterARollback | [Account](remote-rollback.md) |
+| A short outage of one target fails a valid change | ShortOutageTest | [Account](bugs/short-outage-fails-valid-change.md) |
 | A stack child lands alone during the upgrade | InteractionTest.stackChildFailsWithItsParentUnderRulesVersion4 | [Account](feature-interactions.md) |

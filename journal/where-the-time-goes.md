@@ -114,3 +114,47 @@ The limit of this design is two builds in a row, a probe and a group, or about 4
 The leader computed for 20% of the time, spent 13% in the kernel, waited 2% for the disk and was 56% idle; the host took 9%. So the machines still mostly wait.
 The slowest changes spent two thirds of their time before their landing build, which is about four rounds of probes and refuted groups. For 77 of those 118, the last wait was for a dependency whose right path had failed once.
 Nearly a fifth of the slots stayed free while over 3,000 changes waited. Spending them on fewer rounds of verification is the next thing to try.
+
+That idle fifth did not recur: [a later run](real-git-farm.md#twice-the-load) left 1.8% free, as does release 0.6 in the simulator.
+
+## Release 0.7
+
+[Real git changes on 800 workers](real-git-farm.md#the-default-farm-with-simulated-builds) repeats the first table on separate machines: p99 is 47.9 minutes on that workload, 1.9 times one build, and the machines still mostly wait.
+
+These simulations show where the time of the overloaded rows went before the work on them, each for one seed. The figures are the mean minutes of the slowest 1%, and shares of the slots.
+
+| Workload | p99 | Before the landing build | From its pass until it lands | Probes and checks | Wrong paths | Landing builds | Free |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `flaky` on 270 slots | 212 | 158 | 46 | 62% | 11% | 13% | 0% |
+| A broken target on 400 slots | 228 | 201 | 14 | 59% | 17% | 5% | 5% |
+| `peak` at 2,400 an hour | 128 | 96 | 23 | 60% | 13% | 10% | 2% |
+
+The limit of this design is a probe and a group, or 49 minutes. The table below compares release 0.6 with 4441e813, in geometric means of p99 on seeds from 90001, which nothing was tuned on. Its workloads come from a generator outside this repository,
+so they differ from those of the manual.
+
+| Workload | Seeds | 0.6 | 0.7 | Change (standard error) | Required | Account |
+| --- | --- | --- | --- | --- | --- | --- |
+| A broken target, with test reports | 24 | 151 | **90.4** | -40% (7) | 90 | [external-failures.md](external-failures.md) |
+| 100 queues on 270 slots | 12 | 277 | **185** | -33% (5) | 125 | [overloaded-queues.md](overloaded-queues.md) |
+| Their small queues | 12 | 42 | 45 | | 50 | |
+| `flaky` on 270 slots | 12 | 220 | 168 | -24% (3) | 180 | [flaky-groups.md](flaky-groups.md) |
+| A broken target on 400 slots | 24 | 194 | **125.2** | -36% (3) | 125 | [false-outage.md](false-outage.md) |
+| `peak` on one-slot workers | 24 | 66.4 | **55.2** | -17% (3) | 55 | [worker-quorum.md](worker-quorum.md) |
+| `peak` | 15 | 50.4 | 51.4 | +2% (1) | No worse | |
+| `mixed` | 24 | 52.0 | 52.9 | +2% (2) | No worse | |
+| `peak` with test reports | 12 | 48.0 | 47.5 | -1% (2) | No worse | |
+| `peak` on 400 slots | 12 | 108 | 108 | -1% (4) | No worse | |
+| `mixed` on 400 slots | 18 | 107 | 109 | +2% (2) | No worse | |
+| `peak` at 2,400 an hour | 15 | 130 | **137** | +5% (3) | No worse | |
+| A small team | 90 | 153 | 155 | +1% | No worse | |
+
+Three rows miss by under 1%, which is within their standard errors of 2%. An hour earlier, other fresh seeds gave 88.5, 123.7 and 55.5 for them. They also gave +6% at 2,400 an hour, so that loss is probably real. Its cause was not found.
+
+### What stands in the way
+
+- **Shares by weight,** for the 100 queues: the largest gets 20 slots and needs 40.
+- **Conflicts that escape the probes.** On `peak` under overload, 21 to 24% of the conflicts reach a group, because each probe omits its riskiest partners. Each is found 24 minutes later and refutes the whole chain behind it.
+  That is two stalls an hour at 1,200 changes an hour, and a permanent one at 2,400. The mean change loses 10 and 28 minutes in the queue.
+- **Repeated probes.** The slowest 2.5% on 400 slots had 3.2 probes, against a mean of 1.6. Probing them alone would take a fifth of the slots.
+- **Verdicts on one-slot workers under overload.** `peak` on 400 slots has 121 with them, against 104. An attempt at a verdict needs a second round, and is held before that ends.
+  Funding the whole quorum at once gave 132, and 122 with three times the grace. A third of the grace gave 130.

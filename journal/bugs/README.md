@@ -19,6 +19,8 @@ Each account has the symptom, the cause, the fix and its test.
 - [A refused control of all queues took effect in some](all-queues-control-is-partial.md)
 - [The audit counted its own start as a late release](audit-counts-its-own-start.md)
 - [Under Bazel, a quarantined failure hid a crash or an early stop](bazel-quarantine-hides-crash.md)
+- [A disk that filled and emptied between two samples failed a valid change](brief-full-disk-fails-valid-change.md)
+- [A build could use up its worker's memory and disk](build-exhausts-worker.md)
 - [An accepted command ran until its timeout](builds-accepted-command-fails-valid-change.md)
 - [A loop before `||` hid a failure](builds-ambiguous-command-accepted.md)
 - [The Bazel recipe missed the tool of an aspect in `.bazelrc`](builds-bazel-aspect-tool-missed.md)
@@ -52,6 +54,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [A negated `grep` of a missing file failed the build](builds-negated-command-fails.md)
 - [With one test runner at the root, the npm recipe ran no test](builds-npm-root-runner-runs-nothing.md)
 - [A change failed on the jobs that its dependency replaced](builds-old-jobs-fail-dependent-change.md)
+- [A build outlived its slot on a suspended machine, or in a container](builds-outlive-their-slot.md)
 - [Seven more commands differed from their meaning](builds-rewritten-command-differs.md)
 - [The sandbox showed other nodes' files](builds-sandbox-shows-cluster-directory.md)
 - [Builds started with SIGQUIT blocked](builds-sigquit-is-blocked.md)
@@ -65,6 +68,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [A job without a worker held changes that did not need it](builds-unstaffed-job-holds-other-changes.md)
 - [`wait` hid a failed job](builds-wait-for-several-jobs.md)
 - [A change of 150,000 files stopped the worker](builds-wide-change-exhausts-worker-heap.md)
+- [A check of the mainline passed from the cached results of an unknown tool](cached-tests-pass-check.md)
 - [Checks in advance filled a small budget](checks-in-advance-fill-the-budget.md)
 - [A rerun on Gitea Actions erased a failure](ci-actions-rerun-erases-failure.md)
 - [Deleting a release branch landed its backport on `main`](ci-deleted-base-lands-on-main.md)
@@ -73,13 +77,13 @@ Each account has the symptom, the cause, the fix and its test.
 - [Runs that could not be pushed took the whole budget](ci-hanging-remote-takes-all-slots.md)
 - [`CiJobsIT.duplicateAndLateJobsBuildNothingAcrossAFailover` failed once](ci-jobs-test-failed-once.md)
 - [A late "queued" status reopened a passed check](ci-late-queued-status-keeps-slot.md)
-- [A push that Buildbot loses in a crash keeps its slot, and `TeamCiIT` fails (open)](ci-lost-push-stalls-verdicts.md)
+- [A push that Buildbot lost in a crash stalled verdicts](ci-lost-push-stalls-verdicts.md)
 - [A loss of all runners can count as evidence against a change](ci-lost-runners-count-as-failures.md)
 - [The backport of a deleted release branch landed on `main` if that branch had once been merged](ci-merged-base-deleted-lands-on-main.md)
 - [One refused cancellation stopped all later ones](ci-one-refused-cancel-blocks-others.md)
 - [A Buildbot buildset without requests kept its slot for ever](ci-open-buildset-keeps-slot.md)
 - [A wrong option freed slots without a bound](ci-options-break-budget.md)
-- [On the team's CI, a quarantined test that always fails shows 0 consecutive failures (open)](ci-quarantine-failures-never-counted.md)
+- [On the team's CI, a quarantined test that always fails shows 0 consecutive failures](ci-quarantine-failures-never-counted.md)
 - [A queue's build command was never run beside a CI](ci-queue-build-command-ignored.md)
 - [An approval survived the recreation of its base](ci-recreated-base-keeps-approval.md)
 - [A protection's refusal said "No action is needed"](ci-refused-push-says-no-action.md)
@@ -127,12 +131,14 @@ Each account has the symptom, the cause, the fix and its test.
 - [An unlanded submodule commit chose the LFS server](clients-submodule-lfsconfig-not-landed.md)
 - [The repair of a pruned submodule commit could not land](clients-submodule-repair-refused.md)
 - [Every user saw other queues' jobs and the names of invalid files](cluster-route-names-other-queues.md)
+- [A coordinator without the optimizing compiler exited with a full code cache](code-cache-fills.md)
 - [`connect` could protect a copy of the repository](connect-locks-a-copy.md)
 - [A control succeeded without an effect](control-succeeds-without-effect.md)
 - [A queue that was added again stopped if its first change was pushed directly](core-readded-queue-direct-push-stops-landing.md)
 - [Dead workers were called outdated](dead-workers-called-outdated.md)
 - [Urgency on a deep stack stalled the coordinator](deep-urgent-stack-stalls.md)
 - [A merge that discarded a change but edited its file marked it as landed](discarding-merge-counts-as-landed.md)
+- [A queue below its limit refused a submission](early-queue-full.md)
 - [The child of an amended parent landed the parent's earlier version (narrowed)](edit-applies-twice.md)
 - [A pass that ran nothing made a broken worker trusted](empty-pass-makes-worker-trusted.md)
 - [A waiting change showed an estimate of 0 s](estimate-of-zero.md)
@@ -147,6 +153,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [A pause at a worker's start made `verify` report P3](farm-activity-log-shifted.md)
 - [The first fetches of a new farm stopped submissions and landings](farm-clones-saturate-git-server.md)
 - [The leader warned of lost pins that were only new](farm-new-pin-taken-for-lost.md)
+- [One faulty repository may slow the other queues (open)](faulty-repository-slows-others.md)
 - [A merge that only records ancestry could not land](field-ancestry-merge-fails.md)
 - [A branch with a cherry-pick of a landing was refused](field-backported-landing-refused.md)
 - [The Bazel recipe missed edges through another repository or a `label_flag`](field-bazel-indirect-dependency-missed.md)
@@ -174,6 +181,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [force-push-skips-pending-in-other-queue](force-push-skips-pending-in-other-queue.md)
 - [A wrong cluster time shifted freeze windows (narrowed)](freeze-shifted-by-clocks.md)
 - [A restored replica moved an urgent change at the start of a freeze](freeze-start-diverges-replica.md)
+- [A coordinator with a full heap collected garbage without exiting](full-heap-never-exits.md)
 - [A pending child undid its parent's revert](git-K10-child-undoes-revert.md)
 - [A cluster landed in another cluster's repository](git-K16-other-clusters-repository.md)
 - [A message in ISO 8859-1 lost characters](git-K27-message-not-utf8.md)
@@ -233,7 +241,9 @@ Each account has the symptom, the cause, the fix and its test.
 - [The fix of a broken mainline never left its probe](groups-fix-shares-its-probe.md)
 - [Changes of low priority deadlocked](groups-low-stack-deadlock.md)
 - [A build without a prerequisite confirmed one flake](groups-missing-prerequisite-confirms-flake.md)
+- [After a restart of the planner, the later change of a conflict won in a burst](groups-order-lost-after-restart.md)
 - [Passing probes repeated without end](groups-passing-probes-livelock.md)
+- [Under overload, a busy target landed one change per build](groups-serial-on-busy-target.md)
 - [Queues with groups stalled in rare seeds](groups-stall-in-rare-seeds.md)
 - [Groups that timed out were formed again](groups-timeouts-regroup.md)
 - [One flake let a broken mainline fail a valid change](groups-unchecked-target-fails-change.md)
@@ -263,6 +273,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [Nobody could sign in after a rename](hosts-sign-in-after-rename.md)
 - [A failed check of the test merge commit was ignored](hosts-test-merge-check.md)
 - [An invalid users file kept a removed token valid](invalid-users-file-keeps-tokens.md)
+- [A worker on which one job was broken let a change replace that job](job-repair-passes-on-broken-worker.md)
 - [A second fault stops the queue (fixed for five; no safe fix for three)](k11-second-fault.md)
 - [A learner stalled after a failed download](k12-learner-stalls.md)
 - [A dead worker's slots stayed charged under restarts](k13-slots-stay-charged.md)
@@ -285,6 +296,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [A conflict sometimes named the wrong change](k37-wrong-conflict-named.md)
 - [A starved cluster is unavailable (open)](k38-starved-cluster.md)
 - [Hardly anything landed while the leader isolated a declined change](k6-declined-change-stalls-landing.md)
+- [Behind a lagging mirror, a build lacked a tag or failed for an LFS object](lagging-mirror-lacks-tag-or-lfs.md)
 - [Groups defeated a build command that uses `HEAD^`](landing-default-groups-skip-members.md)
 - [A deleted branch kept its queue's work from ending](landing-deleted-branch-keeps-intent.md)
 - [A lost reply and a deleted branch opened a rollback whose remedies failed](landing-deleted-branch-keeps-rollback.md)
@@ -302,16 +314,17 @@ Each account has the symptom, the cause, the fix and its test.
 - [A leader that could not push kept leading](leader-cannot-push-keeps-leading.md)
 - [A burst at the end of an overload bypassed the limit on the planners' memory](limits-burst-after-overload-exhausts-heap.md)
 - [Backlogs in 24 queues exhausted the heap](limits-busy-queues-exhaust-heap.md)
-- [`cancel --author` fails on a backlog with shared targets, because listing is quadratic (open)](limits-change-list-blocks-all-reads.md)
-- [`confirm` after a restore stalls all queues and fails (open)](limits-confirm-stalls-cluster.md)
+- [`cancel --author` failed on a backlog with shared targets, because listing was quadratic](limits-change-list-blocks-all-reads.md)
+- [`confirm` after a restore stalled all queues and failed](limits-confirm-stalls-cluster.md)
 - [Thousands of failed tests in each running build exhausted a worker's heap](limits-failed-tests-exhaust-worker-heap.md)
+- [The model of groups could exceed its memory, or stay empty for one change](limits-group-model-exceeds-memory.md)
 - [Wide changes behind changes on `*` exhausted every coordinator's heap](limits-wide-change-after-wildcards-kills-cluster.md)
 - [A backlog on `*` that started to form groups stopped the planner of all queues](limits-wildcard-backlog-stalls-planner.md)
 - [The Maven recipe skipped tests whose output is in a JAR](maven-test-output-in-jar.md)
 - [An author's merge restored a deleted file](merge-restores-deleted-file.md)
 - [An invalid users file breaks the client of release 0.4](old-client-fails-on-credentials-problem.md)
 - [Old disks went unnoticed if only a further queue had lost requests](old-disks-further-fence-unread.md)
-- [One failed check on a failing worker can mark the mainline broken (open)](one-check-declares-a-breakage.md)
+- [One failed check on a failing worker marked the mainline broken](one-check-declares-a-breakage.md)
 - [A change that lost every run of a job with one worker](one-worker-job-never-final.md)
 - [`submit --wait` never returned after its coordinators were replaced](ops-K2-wait-outlives-coordinators.md)
 - [A majority of empty disks lost acknowledged changes](ops-K20-empty-majority.md)
@@ -413,6 +426,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [A branch landed without the lines or words that a partial revert had removed](partial-revert-counts-as-edit.md)
 - [A paused leader landed an abandoned push after a rollback (narrowed)](paused-leader-lands-abandoned-push.md)
 - [A planner that kept throwing stopped its queue silently](planner-exception-is-silent.md)
+- [Any private App's commit status satisfied a check that was required of another App](private-app-status-unpinned.md)
 - [The progress guard stopped idle platforms](progress-busy-platform-stops-queue.md)
 - [The progress guard kept an urgent change behind a slow build](progress-guard-delays-urgent-change.md)
 - [`FaultScheduleIT` failed on an overloaded machine](protected-worker-suspected.md)
@@ -440,7 +454,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [No build with a Git LFS file started after a rename of the repository](pulls-lfs-after-rename.md)
 - [`connect` lifted the merge allowlist silently](pulls-merge-allowlist-ignored.md)
 - [A pull request that an administrator merged was cancelled](pulls-merged-by-button-is-cancelled.md)
-- [After a change of the merge method, pending pull requests land with the other method's message (open)](pulls-method-switch-keeps-merge-message.md)
+- [After a change of the merge method, pending pull requests land with the other method's message](pulls-method-switch-keeps-merge-message.md)
 - [A cluster that replaced a deleted one could not take its fence](pulls-new-cluster-cannot-take-fence.md)
 - [A new revert's pull request showed the status of an earlier one](pulls-new-revert-shows-old-landing.md)
 - [One spurious 404 dropped a waiting pull request](pulls-one-404-drops-pull-request.md)
@@ -473,6 +487,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [A leader with a stalled disk kept the leadership](raft-stalled-disk-keeps-leader.md)
 - [A leader that no peer could call kept leading](raft-unreachable-leader-keeps-leading.md)
 - [A recovery kept discarded cursors valid in two cases](recover-keeps-discarded-cursor.md)
+- [Any writer could overwrite the fence of a new release branch](release-branch-unprotected.md)
 - [A replica without a fence passed for another repository (narrowed)](replica-without-fence.md)
 - [`mergeq tests` omitted a test that passed in its runner's own rerun](rerun-flakes-not-ranked.md)
 - [A cancelled pull request confirmed itself after a restore (narrowed)](restore-confirms-cancelled-pull-request.md)
@@ -531,11 +546,15 @@ Each account has the symptom, the cause, the fix and its test.
 - [Steady direct pushes kept a hold after a force-push from being retried](rewrite-hold-awaits-other-pushes.md)
 - [A pull request without a queue hid the landing of its head](shared-head-shares-status.md)
 - [`xargs -I% grep` and `eval` of a function with a hyphen failed every build](shell-rare-idioms-fail.md)
+- [A short outage of one target fails a valid change (open)](short-outage-fails-valid-change.md)
 - [Signing in needed the first coordinator](sign-in-needs-first-coordinator.md)
 - [A sign-out failed during an election](sign-out-fails-during-election.md)
 - [Signed-out sessions worked again after a recovery](signouts-lost-in-recovery.md)
+- [A long slowdown fails a valid change whose build has never fit into the timeout (open)](slowdown-fails-unbuilt-change.md)
 - [A deposed leader's abandonment hides a rollback of the git server](stale-abandonment-hides-rollback.md)
 - [One user's stalled uploads blocked all writes](stalled-bodies-hold-write-permits.md)
+- [Commands and lander steps read the whole backlog on the state thread](state-thread-scans-backlog.md)
+- [`statistics --since` timed out on a large history](statistics-time-out.md)
 - [The limit of open files stopped a coordinator](storage-file-limit-stops-coordinator.md)
 - [A recovery of an idle queue advised a restore](storage-idle-recover-advises-restore.md)
 - [A submodule read another repository by its former name (narrowed)](submodule-former-name.md)
@@ -544,6 +563,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [The test of a backup acted on production (narrowed)](test-restore-acts-on-production.md)
 - [A queue could be added before its coordinator had the connection](unconnected-queue-takes-branches.md)
 - [Secrets in uploaded test reports reached every reader of the queue](uploaded-reports-unmasked.md)
+- [A contained branch that became urgent just before `resume` lost to its container](urgent-contained-loses-at-resume.md)
 - [A hold made a change older than its prerequisite](verdict-batch-prerequisite-order-lost.md)
 - [A check of many targets timed out forever](verdict-check-union-times-out.md)
 - [Repeated checks of one job kept a change from its verdict](verdict-checks-of-one-job-starve-another.md)
