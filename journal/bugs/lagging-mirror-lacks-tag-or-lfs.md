@@ -19,11 +19,6 @@ A model listed it from the limits of [an earlier fix](builds-stalled-mirror-fail
 **Cost.** Two new calls and a new field. Behind a mirror, each build waits for one listing of the primary's tags, which concurrent builds share, at up to two a second. Coordinators need `git-lfs`
 to fail a change for a missing object. Without a mirror, nothing changes.
 
-While no coordinator reaches the primary, builds behind a mirror wait.
-
-A second reader, a model, found that the first version read the primary without the code host's credentials, which would have stopped every such build of a private repository. It also downloaded
-whole objects, on the thread that lists the tags. A download now ends after 1 MiB.
-
 **Limits.** A submodule has its mirror's tags. An annotated tag whose message is not in UTF-8 is a lightweight one until the mirror has it.
 
 **Tests.** `MirrorLagTest`. On a real cluster with a stopped mirror, a change that needed a new annotated tag landed, one with a new object waited with the problem and then landed, and one whose object

@@ -52,7 +52,7 @@ public final class RepositoryUrls {
      * only the last two segments of the path, which are the owner and the name on a code host, and so ignores aliases of the host.
      */
     public static String computePathKey(String url) {
-        String decoded = ESCAPE.matcher(removeQuery(url))
+        String decoded = ESCAPE.matcher(url.replaceFirst("[?#].*", ""))
                 .replaceAll(
                         escape -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))));
         String key = computeKey(decoded).toLowerCase(Locale.ROOT);
@@ -63,11 +63,7 @@ public final class RepositoryUrls {
 
     /** Returns the {@linkplain #computeKey key} of {@code url} as an absolute path, against which a relative URL can be resolved. */
     public static String computePath(String url) {
-        return "/" + CharMatcher.is('/').trimLeadingFrom(computeKey(removeQuery(url)));
-    }
-
-    public static String removeQuery(String url) {
-        return url.replaceFirst("[?#].*", "");
+        return "/" + CharMatcher.is('/').trimLeadingFrom(computeKey(url.replaceFirst("[?#].*", "")));
     }
 
     /** Returns a file name that is readable, and differs for any two values of {@code key}. */

@@ -148,7 +148,10 @@ public final class SubmoduleMirrors {
      */
     public static boolean hasRemoteCommit(
             String rootUrl, List<String> relativeUrls, String commit, Path scratchDirectory) throws IOException {
-        String url = resolveUrlChain(rootUrl, relativeUrls);
+        String url = rootUrl;
+        for (String relativeUrl : relativeUrls) {
+            url = resolveUrl(url, relativeUrl);
+        }
         deleteDirectory(scratchDirectory);
         try {
             Mirror.open(scratchDirectory, url)
@@ -167,14 +170,6 @@ public final class SubmoduleMirrors {
         }
     }
 
-    static String resolveUrlChain(String rootUrl, List<String> relativeUrls) throws IOException {
-        String url = rootUrl;
-        for (String relativeUrl : relativeUrls) {
-            url = resolveUrl(url, relativeUrl);
-        }
-        return url;
-    }
-
     public Path getDirectory() {
         return directory;
     }
@@ -186,7 +181,7 @@ public final class SubmoduleMirrors {
         deleteDirectory(directory);
     }
 
-    static void deleteDirectory(Path path) throws IOException {
+    private static void deleteDirectory(Path path) throws IOException {
         if (Files.exists(path)) {
             MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
         }

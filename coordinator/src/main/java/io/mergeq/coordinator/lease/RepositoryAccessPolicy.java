@@ -30,8 +30,6 @@ final class RepositoryAccessPolicy {
     /** The {@linkplain RepositoryUrls#computePathKey keys} of each repository that has a queue in {@link #indexedCluster}: its own, then its mirror's. */
     private final Map<String, List<String>> keysByRepository = new TreeMap<>();
 
-    private final Map<String, String> primaryKeysByRepository = new TreeMap<>();
-
     private long indexedAtMs;
     private @Nullable ClusterView indexedCluster;
 
@@ -51,9 +49,8 @@ final class RepositoryAccessPolicy {
     BuildRequest addAccess(BuildRequest request) {
         updateIndex();
         String repository = request.source().repository();
-        String primaryKey = primaryKeysByRepository.computeIfAbsent(repository, this::computePrimaryKey);
         if (keysByRepository.size() == 1) {
-            return request.withSource(request.source().withAccess(BuildSource.Access.NONE.withPrimaryKey(primaryKey)));
+            return request;
         }
         WorkerAccessConfig config =
                 configs.apply(repository).map(RepositoryConfig::workerAccess).orElse(WorkerAccessConfig.NONE);
@@ -74,15 +71,7 @@ final class RepositoryAccessPolicy {
                         /* sharesWorkers= */ true,
                         List.copyOf(forbiddenKeys),
                         List.copyOf(readableKeys),
-                        RepositoryUrls.computePath(url),
-                        primaryKey)));
-    }
-
-    private String computePrimaryKey(String repository) {
-        // A query may hold a credential.
-        return configs.apply(repository)
-                .map(config -> RepositoryUrls.computeKey(RepositoryUrls.removeQuery(config.url())))
-                .orElse("");
+                        RepositoryUrls.computePath(url))));
     }
 
     /** A snapshot replaces the view, and the repositories' files change without an event. */
@@ -92,7 +81,6 @@ final class RepositoryAccessPolicy {
             indexedCluster = cluster;
             indexedAtMs = cluster.getTimeMs();
             keysByRepository.clear();
-            primaryKeysByRepository.clear();
             cluster.getQueues()
                     .forEach(queue ->
                             keysByRepository.computeIfAbsent(queue.getSettings().repository(), this::listKeys));

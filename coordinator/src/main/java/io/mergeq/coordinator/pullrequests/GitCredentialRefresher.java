@@ -55,13 +55,6 @@ public final class GitCredentialRefresher implements AutoCloseable {
         }
     }
 
-    /** Returns the URL of {@code repository}, with the current credentials of {@code host} if it needs them. */
-    public static String resolveUrl(CodeHost host, RepositoryConfig repository) {
-        return findHostUrl(repository)
-                .map(url -> addCredentials(url, host.getGitCredentials()))
-                .orElse(repository.url());
-    }
-
     /** Returns whether the URL of {@code repository} is the HTTP URL of its code host's repository. */
     public static boolean isHostRepository(RepositoryConfig repository) {
         CodeHostConfig host = repository.codeHost().orElseThrow();

@@ -30,15 +30,13 @@ public record BuildSource(
      * @param readableRepositories the keys of this repository and of those that an operator has permitted. Unless it is empty, a
      *     submodule may name no other repository that has a queue, by whatever URL
      * @param primaryPath the path of the repository that the coordinators read, or empty
-     * @param primaryKey the key of that repository, with its host, or empty. A worker's remote with another key is a mirror
      */
     public record Access(
             String url,
             boolean sharesWorkers,
             List<String> forbiddenRepositories,
             List<String> readableRepositories,
-            String primaryPath,
-            String primaryKey) {
+            String primaryPath) {
         public static final Access NONE = new Access("", false, List.of());
 
         /** Stands for the URL of the cluster's own repository in a worker's configuration. */
@@ -49,29 +47,16 @@ public record BuildSource(
             readableRepositories = List.copyOf(readableRepositories);
         }
 
-        public Access(
-                String url,
-                boolean sharesWorkers,
-                List<String> forbiddenRepositories,
-                List<String> readableRepositories,
-                String primaryPath) {
-            this(url, sharesWorkers, forbiddenRepositories, readableRepositories, primaryPath, "");
-        }
-
         public Access(String url, boolean sharesWorkers, List<String> forbiddenRepositories) {
             this(url, sharesWorkers, forbiddenRepositories, List.of(), "");
         }
 
         public Access withKeys(List<String> forbidden, List<String> readable) {
-            return new Access(url, sharesWorkers, forbidden, readable, primaryPath, primaryKey);
+            return new Access(url, sharesWorkers, forbidden, readable, primaryPath);
         }
 
         public Access withPrimaryPath(String path) {
-            return new Access(url, sharesWorkers, forbiddenRepositories, readableRepositories, path, primaryKey);
-        }
-
-        public Access withPrimaryKey(String key) {
-            return new Access(url, sharesWorkers, forbiddenRepositories, readableRepositories, primaryPath, key);
+            return new Access(url, sharesWorkers, forbiddenRepositories, readableRepositories, path);
         }
 
         /** Omits {@code url}, which may hold a credential. */

@@ -56,7 +56,7 @@ public final class GitHttpServer implements AutoCloseable {
             @Override
             public boolean checkCredentials(String user, String password) {
                 boolean isToken = user.equals(SECRET) && password.isEmpty();
-                boolean isOtherAccount = Set.of("bot", "mergeq").contains(user) && password.equals(SECRET);
+                boolean isOtherAccount = user.equals("bot") && password.equals(SECRET);
                 return !passwordRevoked
                         && (isToken || isOtherAccount || (user.equals("ada") && password.equals(SECRET + "@/ +'")));
             }

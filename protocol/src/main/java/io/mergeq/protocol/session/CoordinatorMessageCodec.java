@@ -146,8 +146,7 @@ public final class CoordinatorMessageCodec {
                 .setSharesWorkers(source.access().sharesWorkers())
                 .addAllForbiddenRepositories(source.access().forbiddenRepositories())
                 .addAllReadableRepositories(source.access().readableRepositories())
-                .setPrimaryPath(source.access().primaryPath())
-                .setPrimaryKey(source.access().primaryKey());
+                .setPrimaryPath(source.access().primaryPath());
         Optional.ofNullable(source.command()).ifPresent(builder::setCommand);
         Optional.ofNullable(source.timeoutMs()).ifPresent(builder::setTimeoutMs);
         return builder.build();
@@ -165,8 +164,7 @@ public final class CoordinatorMessageCodec {
                         message.getSharesWorkers(),
                         message.getForbiddenRepositoriesList(),
                         message.getReadableRepositoriesList(),
-                        message.getPrimaryPath(),
-                        message.getPrimaryKey()));
+                        message.getPrimaryPath()));
     }
 
     private static List<SessionProto.BuildRequest.TreeChange> encodeChanges(List<BuildRequest.TreeChange> changes) {

@@ -64,9 +64,6 @@ final class Checkout {
     /** The source of the latest reset. A submodule has the same access, and its own default branch. */
     private BuildSource source = BuildSource.DEFAULT;
 
-    /** Whether the remote of the latest reset is a mirror of {@link #primary}. */
-    private boolean mayLag;
-
     /** Empty unless the remote was renamed. */
     private String redirectedLfsUrl = "";
 
@@ -98,13 +95,11 @@ final class Checkout {
     /**
      * Makes the working tree equal to the tip of {@code commits}, with its submodules and no other file.
      *
-     * @param usesMirror whether the remote is not the one that the coordinators read
      * @param rewritesFiles whether to write every file again, so that each is newer than any output of an earlier build
      */
-    void resetToCommit(BuildCommits commits, BuildSource newSource, boolean usesMirror, boolean rewritesFiles)
+    void resetToCommit(BuildCommits commits, BuildSource newSource, boolean rewritesFiles)
             throws IOException, InterruptedException {
         source = newSource;
-        mayLag = usesMirror;
         startCleaning();
         GitTask<Boolean> startedCleaning = Objects.requireNonNull(cleaning);
         cleaning = null;
@@ -123,10 +118,6 @@ final class Checkout {
         FileTrees.recordTimestamp(getTimestampPath());
         Files.writeString(getValidityFile(), formatValidity());
         isComplete = true;
-        if (mayLag) {
-            Path refs = directory.resolve(".git/packed-refs");
-            Files.writeString(refs, getMirrorLag().correctTags(Files.readString(refs)));
-        }
     }
 
     /** Deletes the working tree and its git directory, after any cleaning has ended. */
@@ -146,14 +137,7 @@ final class Checkout {
             FileTrees.deletePaths(gitDirectory, directory);
             Files.createDirectories(directory);
             createGitDirectory(gitDirectory, commit, WORKER_CONFIG);
-            try {
-                checkOutCommit(commits);
-            } catch (GitException e) {
-                if (mayLag) {
-                    getMirrorLag().requireNoLfsLag(e, commits);
-                }
-                throw e;
-            }
+            checkOutCommit(commits);
         }
         Path buildGitDirectory = directory.resolve(".git");
         createGitDirectory(buildGitDirectory, commit, BUILD_CONFIG);
@@ -294,7 +278,6 @@ final class Checkout {
                         fetchSubmodule(submodule, submodule.url(), landedUrls, access),
                         primary.resolveSubmodule(submodule.url()));
                 checkout.source = BuildSource.DEFAULT.withAccess(access);
-                checkout.mayLag = mayLag;
                 List<String> pins = landedSubmodules.stream()
                         .filter(landed -> landed.path().equals(submodule.path())
                                 || resolveUrl(landed).equals(resolvedUrls))
@@ -361,10 +344,6 @@ final class Checkout {
                 getObjectDirectory() + "\n");
         Files.writeString(path.resolve("HEAD"), commit + "\n");
         Files.writeString(path.resolve("config"), config);
-    }
-
-    private MirrorLag getMirrorLag() {
-        return new MirrorLag(new Git(mirror.getDirectory()).withVariable("GIT_DIR", "."), primary);
     }
 
     private Path getValidityFile() {

@@ -1,7 +1,6 @@
 package io.mergeq.worker.command;
 
 import io.mergeq.git.GitException;
-import io.mergeq.git.PrimaryReader;
 import io.mergeq.git.SubmoduleMirrors;
 import java.util.regex.Pattern;
 
@@ -10,14 +9,13 @@ final class CheckoutErrors {
     /** Starts the message for a URL of a submodule or of Git LFS that only the changes ahead of the build's head have. */
     static final String PENDING_SETTINGS = "waiting for an earlier change to land";
 
-    private static final String MIRROR_ERROR = "temporary error of the mirror in build.repository_url";
-
+    /** Git LFS prints an object's status from the server in brackets. The text beside it differs between servers. */
     private static final Pattern INVALID_TREE = Pattern.compile("error: invalid path|File name too long|"
-            + "Smudge error: .*(" + PrimaryReader.MISSING_LFS_OBJECT + ")|"
+            + "Smudge error: .*(missing object|Object does not exist|Repository or object not found|expected OID|\\[(404|410)])|"
             + SubmoduleMirrors.INVALID_SUBMODULE);
 
     private static final Pattern REMOTE_ERROR =
-            Pattern.compile("Smudge error: |" + MIRROR_ERROR + "|" + SubmoduleMirrors.UNAVAILABLE_SUBMODULE);
+            Pattern.compile("Smudge error: |" + SubmoduleMirrors.UNAVAILABLE_SUBMODULE);
 
     private static final Pattern TEMPORARY_ERROR = Pattern.compile(
             "(?i)\\b(408|429|5\\d\\d)\\b|server error|fatal error|rate limit|too many requests|connection|connect to|"
@@ -35,11 +33,6 @@ final class CheckoutErrors {
         return new GitException(SubmoduleMirrors.UNAVAILABLE_SUBMODULE + ": " + url + " lacks commit " + commit
                 + ", which is temporary if build.repository_url names a mirror; "
                 + (primaryError.isEmpty() ? "the coordinators' repository has it" : primaryError));
-    }
-
-    /** Returns the temporary outage of a worker's remote that is a mirror, and lags or may lag. */
-    static GitException createMirrorError(String cause) {
-        return new GitException(MIRROR_ERROR + ": " + cause);
     }
 
     /** Returns whether no worker can check out the tree. */

@@ -1,7 +1,5 @@
 package io.mergeq.worker.command;
 
-import io.mergeq.config.RepositoryUrls;
-import io.mergeq.core.model.BuildSource;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.sandbox.Sandbox;
@@ -20,12 +18,6 @@ record WorkerRepository(
         Sandbox sandbox,
         Executor fetchThreads,
         RemoteCheck remoteCheck) {
-    /** Returns whether the coordinators read another URL for {@code source}, apart from its protocol and user. */
-    boolean isMirrorOf(BuildSource source) {
-        String primaryKey = source.access().primaryKey();
-        return !primaryKey.isEmpty() && !primaryKey.equals(RepositoryUrls.computeKey(RepositoryUrls.removeQuery(url)));
-    }
-
     /** Must pass before each fetch. */
     interface RemoteCheck {
         void checkRemote() throws GitException;

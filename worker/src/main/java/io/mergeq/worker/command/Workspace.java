@@ -262,12 +262,7 @@ final class Workspace {
     void prepareBuild(BuildCommits commits, String command, BuildRequest request)
             throws IOException, InterruptedException {
         targets = request.targets();
-        getCheckout()
-                .resetToCommit(
-                        commits,
-                        request.source(),
-                        Objects.requireNonNull(repository).isMirrorOf(request.source()),
-                        rerunsTests);
+        getCheckout().resetToCommit(commits, request.source(), rerunsTests);
         if (rerunsTests) {
             checkVariables = TestResultCaches.createVariables(getSandbox().getEnvironment(), command, getCheckout());
         }

@@ -2,6 +2,7 @@ package io.mergeq.worker.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -129,6 +130,21 @@ class CheckoutContentTest {
             new Git(laggingMirror).runCommand("tag", "unlisted", "main");
             assertThat(runBuild(fixture, later)).endsWith("\n101\nmergeq: passed\n");
             assertThat(runBuild(fixture, earlier)).endsWith("\n101\nmergeq: passed\n");
+        }
+    }
+
+    /** An open bug: see journal/bugs/builds-stalled-mirror-fails-changes.md. */
+    @Test
+    void buildBehindALaggingMirrorHasATagThatIsNewerThanItsCommits() throws IOException {
+        GitChange change = remote.createBranch("a", Map.of("a", "1"));
+        try (ExecutorFixture fixture = createMirrorFixture(directory.resolve("lagging.git"))) {
+            remote.getRemoteGit().runCommand("tag", "new", "main");
+
+            String log = runBuild(fixture, change);
+
+            assertThatThrownBy(() -> assertThat(log).doesNotEndWith("\n0\nmergeq: passed\n"))
+                    .as("expected to fail")
+                    .isInstanceOf(AssertionError.class);
         }
     }
 

@@ -3,7 +3,6 @@ package io.mergeq.worker.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.reflect.Reflection;
 import io.mergeq.api.BuildTests;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.SandboxConfig;
@@ -20,8 +19,6 @@ import io.mergeq.loop.ThreadEventLoop;
 import io.mergeq.protocol.session.WorkerProblem;
 import io.mergeq.worker.BuildExecutor;
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -77,7 +74,7 @@ final class ExecutorFixture implements AutoCloseable {
                 dataDirectory,
                 2,
                 sink,
-                repository -> Reflection.newProxy(PrimaryRepository.class, this::invokePrimary),
+                repository -> (urls, commit) -> primary.findSubmoduleCommit(urls, commit),
                 /* checksAccount= */ false,
                 fetchRetryTimeout,
                 diskProbe);
@@ -102,14 +99,6 @@ final class ExecutorFixture implements AutoCloseable {
                 fixture.setRemainingLease(build, lease);
                 Thread.sleep(100);
             }
-        }
-    }
-
-    private Object invokePrimary(Object proxy, Method method, Object[] arguments) throws Throwable {
-        try {
-            return method.invoke(primary, arguments);
-        } catch (InvocationTargetException e) {
-            throw Objects.requireNonNull(e.getCause());
         }
     }
 
