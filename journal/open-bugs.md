@@ -11,6 +11,7 @@ The [README](../README.md#known-issues) describes these for users. Models found 
 | [`slowdown-fails-unbuilt-change`](bugs/slowdown-fails-unbuilt-change.md) | 1 | A long slowdown fails a valid change if no such build has ever fit into the timeout. (waits-and-evidence.md#limits) | A hold of 24 hours delayed the verdict on an oversized build |
 | [`brief-full-disk-fails-valid-change`](bugs/brief-full-disk-fails-valid-change.md) | 1 | A brief lack of inodes or quota, with no error text, counts as a failure | Narrowed |
 | [`cached-tests-pass-check`](bugs/cached-tests-pass-check.md) | 1 | A check passes from an unknown build tool's remote cache, or from its local one without a sandbox, and a valid change is blamed | Narrowed |
+| [`lagging-mirror-lacks-tag-or-lfs`](bugs/lagging-mirror-lacks-tag-or-lfs.md) | 1 | Behind a lagging mirror a build lacks a newer tag, and a missing LFS object fails a valid change | A patch fixes it, but forms a cycle of packages |
 | `stack-child-lands-alone-in-upgrade` | 1 | During the upgrade to 0.6, one force-push can make a stack child land without its parent. (feature-interactions.md) |  |
 | [`groups-order-lost-after-restart`](bugs/groups-order-lost-after-restart.md) | 1 | A planner that restarts under sustained arrivals keeps no order, and a change outside the model (1,000 on one target) can be overtaken on its other targets | Narrowed |
 | `backlog-stalls-under-restarts` | 2 | A backlog in groups needs about four rounds between restarts of the planner to progress. (groups-order.md#limits) |  |
@@ -156,4 +157,5 @@ The accounts of older bugs name their tests. Most other bugs above have no such 
 | The later change wins after two flakes, or under overload | BacklogConflictTest.earlierChangeWinsAfterTwoFlakesOrUnderOverload | [Account](groups-order.md) |
 | A paused leader lands an abandoned push | RemoteRollbackTest.pausedLeaderDoesNotLandAnAbandonedIntentAfterARollback | [Account](remote-rollback.md) |
 | A short outage of one target fails a valid change | ShortOutageTest | [Account](bugs/short-outage-fails-valid-change.md) |
+| A lagging mirror lacks a newer tag | CheckoutContentTest.buildBehindALaggingMirrorHasATagThatIsNewerThanItsCommits | [Account](bugs/lagging-mirror-lacks-tag-or-lfs.md) |
 | A stack child lands alone during the upgrade | InteractionTest.stackChildFailsWithItsParentUnderRulesVersion4 | [Account](feature-interactions.md) |

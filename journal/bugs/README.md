@@ -296,7 +296,7 @@ Each account has the symptom, the cause, the fix and its test.
 - [A conflict sometimes named the wrong change](k37-wrong-conflict-named.md)
 - [A starved cluster is unavailable (open)](k38-starved-cluster.md)
 - [Hardly anything landed while the leader isolated a declined change](k6-declined-change-stalls-landing.md)
-- [Behind a lagging mirror, a build lacked a tag or failed for an LFS object](lagging-mirror-lacks-tag-or-lfs.md)
+- [Behind a lagging mirror, a build lacked a tag or failed for an LFS object (open)](lagging-mirror-lacks-tag-or-lfs.md)
 - [Groups defeated a build command that uses `HEAD^`](landing-default-groups-skip-members.md)
 - [A deleted branch kept its queue's work from ending](landing-deleted-branch-keeps-intent.md)
 - [A lost reply and a deleted branch opened a rollback whose remedies failed](landing-deleted-branch-keeps-rollback.md)

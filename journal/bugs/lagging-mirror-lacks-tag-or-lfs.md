@@ -1,10 +1,13 @@
-# Behind a lagging mirror, a build lacked a tag or failed for an LFS object
+# Behind a lagging mirror, a build lacked a tag or failed for an LFS object (open)
 
 A model listed it from the limits of [an earlier fix](builds-stalled-mirror-fails-changes.md).
 
 **Cause.** The worker took its remote's tags, and its answer that an object is missing, for the primary's.
 
-**Fix.** A request has the key of the primary's URL. A worker whose remote has another key asks a coordinator (`MirrorLag`, `PrimaryReader`):
+**Not applied.** The fix is [a patch](lagging-mirror-lacks-tag-or-lfs.patch). With it, only `ArchitectureTest.coordinatorSubpackagesHaveNoCycle` fails, because `rpc.SubmoduleEndpoint` calls
+`pullrequests.GitCredentialRefresher.resolveUrl`. That method must move to a package that both may use. Until then, `CheckoutContentTest` has an expected failure.
+
+**The patch.** A request has the key of the primary's URL. A worker whose remote has another key asks a coordinator (`MirrorLag`, `PrimaryReader`):
 
 - **Tags.** It sends digests of 1,024 buckets of its tags, and gets the primary's tags of the buckets that differ, and the objects of annotated tags that it lacks. The checkout has those whose
   commits the worker has. If no coordinator can list the tags, the build waits under `worker_cannot_fetch`.
